@@ -12,11 +12,17 @@ import java.util.TreeMap;
  * @param excludedNodes the peers that it has excluded; its shards survive its restart without them
  * @param counters totals since its start: one for each kind of request, and {@code client_requests} for the sum
  *     of the kinds that clients send
+ * @param recoveryCause why the node is recovering, or an empty string
  */
 public record StorageNodeStatus(
-        State state, long epoch, List<Integer> excludedNodes, long usableBytes, Map<String, Long> counters) {
+        State state,
+        long epoch,
+        List<Integer> excludedNodes,
+        long usableBytes,
+        Map<String, Long> counters,
+        String recoveryCause) {
     public enum State {
-        /** The node is waiting for its peers, or copying records or blobs from them. */
+        /** The node is waiting for its peers, copying records or blobs from them, or verifying its disk. */
         RECOVERING,
         UP
     }
@@ -27,7 +33,8 @@ public record StorageNodeStatus(
                 status.getEpoch(),
                 List.copyOf(status.getExcludedNodesList()),
                 status.getUsableBytes(),
-                new TreeMap<>(status.getCountersMap()));
+                new TreeMap<>(status.getCountersMap()),
+                status.getRecoveryCause());
     }
 
     public long getCounter(String name) {

@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 final class NodeLauncher {
     private static final String MAIN_CLASS = "io.wharf.server.cli.WharfCommand";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STORAGE_RECOVERY_TIMEOUT = Duration.ofMinutes(1);
     private static final int QUOTED_LOG_LINE_COUNT = 15;
 
     private static final long WITNESS_HEAP_MB = 256;
@@ -46,7 +47,10 @@ final class NodeLauncher {
         resources = new ResourcePlan(configuration.local(), layout, Machine.readMachine());
     }
 
-    /** Starts those of {@code nodes} that are not running, and waits until each has one of {@code readyStates}. */
+    /**
+     * Starts those of {@code nodes} that are not running, and waits until each has one of {@code readyStates}. A storage node
+     * may take long to verify its disk, or be too full to catch up, so it need not be up if the compute nodes serve.
+     */
     void startNodes(List<LocalNode> nodes, Set<NodeState> readyStates) throws IOException {
         List<LocalNode> stoppedNodes = new ArrayList<>();
         for (LocalNode node : nodes) {
@@ -60,8 +64,13 @@ final class NodeLauncher {
             for (LocalNode node : stoppedNodes) {
                 processes.put(node, spawnNode(node));
             }
+            long recoveryDeadlineNanos = System.nanoTime() + STORAGE_RECOVERY_TIMEOUT.toNanos();
             for (LocalNode node : nodes) {
-                if (!Polling.waitUntil(() -> isReady(node, readyStates, processes), START_TIMEOUT)) {
+                if (!Polling.waitUntil(
+                        () -> isReady(node, readyStates, processes)
+                                || (System.nanoTime() - recoveryDeadlineNanos > 0
+                                        && isRecoveringInServingCluster(node, nodes)),
+                        START_TIMEOUT)) {
                     throw createStartError(node, "was not ready after " + START_TIMEOUT.toSeconds() + " s");
                 }
             }
@@ -80,6 +89,13 @@ final class NodeLauncher {
             }
         }
         return readyStates.contains(MonitoringServer.probeState(node.host(), node.httpPort()));
+    }
+
+    private static boolean isRecoveringInServingCluster(LocalNode node, List<LocalNode> nodes) {
+        return MonitoringServer.probeState(node.host(), node.httpPort()) == NodeState.RECOVERING
+                && nodes.stream()
+                        .anyMatch(other -> other.isCompute()
+                                && MonitoringServer.probeState(other.host(), other.httpPort()) == NodeState.UP);
     }
 
     private Process spawnNode(LocalNode node) throws IOException {

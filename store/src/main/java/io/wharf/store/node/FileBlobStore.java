@@ -54,17 +54,15 @@ final class FileBlobStore implements BlobStore {
     private final Path blobDirectory;
     private final Path uploadDirectory;
     private final Path trashDirectory;
-    private final Consumer<BlobBlocks> damageListener;
+
     private final Map<ByteString, Upload> uploads = new ConcurrentHashMap<>();
     /** Blobs whose files are corrupt, or not yet durable under their final name. */
     private final Set<ByteString> unusableBlobIds = ConcurrentHashMap.newKeySet();
 
     private final AtomicLong fileCounter = new AtomicLong();
 
-    /** {@code damageListener} learns of each blob that a read finds corrupt. */
-    FileBlobStore(NodeDirectory directory, Consumer<BlobBlocks> damageListener) throws IOException {
+    FileBlobStore(NodeDirectory directory) throws IOException {
         this.directory = directory;
-        this.damageListener = damageListener;
         blobDirectory = directory.openSubdirectory("blobs");
         uploadDirectory = directory.openSubdirectory("uploads");
         trashDirectory = directory.openSubdirectory("trash");
@@ -163,7 +161,6 @@ final class FileBlobStore implements BlobStore {
                     blocks.getKey().toStringUtf8(),
                     blocks.getFirstBlock(),
                     cause);
-            damageListener.accept(blocks);
         }
     }
 

@@ -18,9 +18,11 @@ import java.util.regex.Pattern;
 
 /** A storage node's directory: its identity file, its subdirectories and its free space. */
 final class NodeDirectory {
-    private static final String FORMAT_VERSION = "3";
+    private static final String FORMAT_VERSION = "4";
+    private static final String SALVAGING_NAME = "records.salvaging";
+    private static final String SALVAGED_NAME = "records.salvaged";
     private static final Pattern IDENTITY_PATTERN = Pattern.compile(
-            "wharf storage format (?<format>[123]), node (?<index>\\d{1,9})(?<suffix>| of (?<count>\\d{1,9}))");
+            "wharf storage format (?<format>[1-4]), node (?<index>\\d{1,9})(?<suffix>| of (?<count>\\d{1,9}))");
 
     private final StorageNodeConfig config;
     private final Supplier<Long> usableBytes;
@@ -36,7 +38,7 @@ final class NodeDirectory {
         }
         Matcher identity = readIdentity();
         if (!identity.group("format").equals(FORMAT_VERSION)) {
-            // Earlier releases must no longer open the records, because they do not maintain the disk versions.
+            // Earlier releases must no longer open the records, because they would take a lost value as absent.
             writeIdentity(identity.group("suffix"));
         }
     }
@@ -100,10 +102,37 @@ final class NodeDirectory {
         return config.directory().resolve("records");
     }
 
+    /** Returns the directory of the records, after replacing them by salvaged ones if there are any. */
+    Path openRecordsDirectory() throws IOException {
+        Path salvaged = config.directory().resolve(SALVAGED_NAME);
+        if (Files.exists(salvaged)) {
+            if (Files.exists(getRecordsPath())) {
+                discardRecords();
+            }
+            Files.move(salvaged, getRecordsPath(), StandardCopyOption.ATOMIC_MOVE);
+        }
+        return openSubdirectory(getRecordsPath().getFileName().toString());
+    }
+
+    Path createSalvageDirectory() throws IOException {
+        deleteTree(config.directory().resolve(SALVAGING_NAME));
+        return openSubdirectory(SALVAGING_NAME);
+    }
+
+    /** Atomically makes the salvage directory the one that the next {@link #openRecordsDirectory} returns. */
+    void installSalvagedRecords() throws IOException {
+        Files.move(
+                config.directory().resolve(SALVAGING_NAME),
+                config.directory().resolve(SALVAGED_NAME),
+                StandardCopyOption.ATOMIC_MOVE);
+        syncPath(config.directory());
+    }
+
     /** Sets all records aside in one atomic step, so that the node rejoins as an empty one. The blobs stay. */
     void discardRecords() throws IOException {
         Path discarded = config.directory().resolve("records.corrupt");
         deleteTree(discarded);
+        deleteTree(config.directory().resolve(SALVAGING_NAME));
         Files.move(getRecordsPath(), discarded, StandardCopyOption.ATOMIC_MOVE);
         syncPath(config.directory());
     }

@@ -6,6 +6,7 @@ import io.wharf.store.proto.NodeStatus;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.replica.DiskWatchdog;
 import io.wharf.store.replica.NodeReplicas;
 import io.wharf.store.replica.NodeRows;
 import io.wharf.store.replica.NodeTasks;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** One incarnation of a storage node: its open files and its threads. */
@@ -30,6 +32,7 @@ final class NodeRuntime implements AutoCloseable {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final RocksRowStore rows;
     private final NodeReplicas replicas;
+    private final DiskWatchdog watchdog;
     private final RequestRouter router;
     private final NodeTasks tasks;
     private final List<Thread> threads = new ArrayList<>();
@@ -43,16 +46,18 @@ final class NodeRuntime implements AutoCloseable {
         rows = new RocksRowStore(directory);
         FileBlobStore blobs;
         try {
-            blobs = new FileBlobStore(directory, this::reportSuspectBlob);
+            blobs = new FileBlobStore(directory);
             directory
                     .readFormattedNodeCount()
                     .ifPresent(nodeCount -> NodeRows.upgradeRows(ShardLayout.createInitial(nodeCount), rows));
+            NodeRows.verifyRows(rows);
             replicas = new NodeReplicas(config.nodeIndex(), rows, blobs, environment.drawRandomLong());
         } catch (IOException | RuntimeException e) {
             rows.close();
             throw e;
         }
-        router = new RequestRouter(replicas, termination::completeExceptionally);
+        watchdog = new DiskWatchdog(environment);
+        router = new RequestRouter(replicas, watchdog, termination::completeExceptionally);
         tasks = new NodeTasks(
                 environment, config.nodeAddresses().keySet(), replicas, config.taskSettings(), this::startThread);
         tasks.startTasks();
@@ -60,6 +65,11 @@ final class NodeRuntime implements AutoCloseable {
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
         startThread("sequence", () -> repeatTask(SEQUENCE_SYNC_INTERVAL, rows::syncSequenceFile));
         startThread("reclaim", () -> repeatTask(RECLAIM_INTERVAL, blobs::reclaimSpace));
+    }
+
+    /** Takes over the map of {@code predecessor}, whose peers the configuration may not list. */
+    void inheritMap(NodeRuntime predecessor) {
+        predecessor.replicas.findMap().ifPresent(tasks::adoptMap);
     }
 
     RequestRouter getRouter() {
@@ -72,8 +82,10 @@ final class NodeRuntime implements AutoCloseable {
     }
 
     NodeStatus getStatus() {
+        Optional<String> recoveryCause = findRecoveryCause();
         NodeStatus.Builder status = NodeStatus.newBuilder()
-                .setUp(!termination.isDone() && tasks.isUp())
+                .setUp(recoveryCause.isEmpty())
+                .setRecoveryCause(recoveryCause.orElse(""))
                 .setUsableBytes(directory.getUsableBytes())
                 .putAllCounters(router.getCounters());
         for (ShardState state : replicas.listStates()) {
@@ -83,6 +95,13 @@ final class NodeRuntime implements AutoCloseable {
             }
         }
         return status.build();
+    }
+
+    private Optional<String> findRecoveryCause() {
+        if (termination.isDone()) {
+            return Optional.of("its records have failed");
+        }
+        return watchdog.isHung() ? Optional.of("its disk does not respond") : tasks.findRecoveryCause();
     }
 
     /** Makes the blob pending, unless it is both referenced and intact. */

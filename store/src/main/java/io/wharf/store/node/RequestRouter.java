@@ -7,8 +7,10 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.replica.CorruptRecordException;
+import io.wharf.store.replica.DiskWatchdog;
 import io.wharf.store.replica.NodeReplicas;
 import io.wharf.store.replica.RequestRules;
+import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +31,7 @@ final class RequestRouter implements AutoCloseable {
 
     private final NodeReplicas replicas;
     private final Consumer<Throwable> failureHandler;
+    private final DiskWatchdog watchdog;
     private final WriteLoop writeLoop;
     private final FairScheduler queries = new FairScheduler("store-query", 4, ThreadScheduling.DEFAULT);
     private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, ThreadScheduling.BULK);
@@ -38,10 +41,11 @@ final class RequestRouter implements AutoCloseable {
 
     private final Map<Request.OperationCase, LongAdder> requestCounts = new EnumMap<>(Request.OperationCase.class);
 
-    RequestRouter(NodeReplicas replicas, Consumer<Throwable> failureHandler) {
+    RequestRouter(NodeReplicas replicas, DiskWatchdog watchdog, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
         this.failureHandler = failureHandler;
-        this.writeLoop = new WriteLoop(replicas, failureHandler);
+        this.watchdog = watchdog;
+        this.writeLoop = new WriteLoop(replicas, watchdog, failureHandler);
         for (Request.OperationCase operation : Request.OperationCase.values()) {
             requestCounts.put(operation, new LongAdder());
         }
@@ -53,6 +57,10 @@ final class RequestRouter implements AutoCloseable {
         Objects.requireNonNull(requestCounts.get(request.getOperationCase())).increment();
         CompletableFuture<ByteString> response = new CompletableFuture<>();
         Consumer<Reply> replyConsumer = reply -> response.complete(reply.toByteString());
+        if (watchdog.refusesRequest(request)) {
+            replyConsumer.accept(replicas.createFailureReply(Reply.Code.DISK_STALLED));
+            return response;
+        }
         boolean isQueued;
         if (RequestRules.isWrite(request)) {
             isQueued = writeLoop.submitRequest(request, payload.size(), replyConsumer);
@@ -66,7 +74,7 @@ final class RequestRouter implements AutoCloseable {
                     request.getBulkGroup(), cost, () -> replyConsumer.accept(answerQuery(request)));
         }
         if (!isQueued) {
-            replyConsumer.accept(replicas.createFailureReply());
+            replyConsumer.accept(replicas.createFailureReply(Reply.Code.UNREACHABLE));
         }
         return response;
     }
@@ -87,14 +95,22 @@ final class RequestRouter implements AutoCloseable {
     }
 
     private Reply answerQuery(Request request) {
+        Runnable finishOperation = watchdog.startQuery();
         try {
             return replicas.processQuery(request);
         } catch (CorruptRecordException | Error e) {
             failureHandler.accept(e);
         } catch (RuntimeException e) {
             LOG.error("{} failed", request.getOperationCase(), e);
+            if (e instanceof UncheckedIOException && !request.hasWriteBlocks()) {
+                // A node that answers status requests but cannot read its records would block the catch-up of its
+                // peers.
+                failureHandler.accept(e);
+            }
+        } finally {
+            finishOperation.run();
         }
-        return replicas.createFailureReply();
+        return replicas.createFailureReply(Reply.Code.UNREACHABLE);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.replica.CorruptRecordException;
@@ -24,6 +25,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
@@ -42,6 +44,12 @@ import org.rocksdb.WriteOptions;
 final class RocksRowStore implements RowStore, AutoCloseable {
     private static final long MIB = 1 << 20;
 
+    /**
+     * Each batch adds a row with its number and deletes that of its predecessor. RocksDB replays later logs after one that is
+     * missing, empty or zeroed, and such a gap leaves two rows.
+     */
+    private static final ByteString BATCH_ROW_PREFIX = ByteString.copyFromUtf8("N");
+
     private final NodeDirectory directory;
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
     private final RocksDB database;
@@ -49,12 +57,15 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private final ColumnFamilyHandle contentFamily;
     private final WriteOptions syncedWrite;
     private final SequenceFile sequenceFile;
+    private long batchNumber;
 
     RocksRowStore(NodeDirectory directory) throws IOException {
+        this(directory, directory.openRecordsDirectory());
+    }
+
+    RocksRowStore(NodeDirectory directory, Path path) throws IOException {
         this.directory = directory;
         RocksDB.loadLibrary();
-        Path path = directory.openSubdirectory(
-                directory.getRecordsPath().getFileName().toString());
         sequenceFile = new SequenceFile(path);
         long syncedSequenceNumber = sequenceFile.readSequenceNumber();
         List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -74,14 +85,51 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         metadataFamily = registerResource(families.getFirst());
         contentFamily = registerResource(families.getLast());
         syncedWrite = registerResource(new WriteOptions()).setSync(true);
+        try {
+            verifyRecovery(path, syncedSequenceNumber);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private void verifyRecovery(Path path, long syncedSequenceNumber) {
         long recoveredSequenceNumber = database.getLatestSequenceNumber();
         if (recoveredSequenceNumber < syncedSequenceNumber) {
-            close();
             throw new CorruptRecordException(
                     "the write-ahead log in " + path + " is corrupt: it ends at sequence number "
                             + recoveredSequenceNumber + ", but was synced up to " + syncedSequenceNumber,
                     null);
         }
+        List<Long> batchNumbers = new ArrayList<>();
+        scanRows(
+                BATCH_ROW_PREFIX,
+                BATCH_ROW_PREFIX,
+                (key, _) -> batchNumbers.add(Longs.fromByteArray(
+                        key.substring(BATCH_ROW_PREFIX.size()).toByteArray())));
+        if (batchNumbers.size() > 1) {
+            throw new CorruptRecordException(
+                    "the write-ahead log in " + path + " is corrupt: it lacks the batches that follow number "
+                            + batchNumbers.getFirst(),
+                    null);
+        }
+        if (!batchNumbers.isEmpty()) {
+            batchNumber = batchNumbers.getFirst();
+            return;
+        }
+        // The first row must be in a table file, or it would be lost together with the first log.
+        writeRows(Map.of());
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(options, metadataFamily);
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    private static byte[] encodeBatchKey(long number) {
+        return BATCH_ROW_PREFIX
+                .concat(ByteString.copyFrom(Longs.toByteArray(number)))
+                .toByteArray();
     }
 
     /** Makes corruption of the log that has been written so far detectable after a power loss too. */
@@ -172,7 +220,12 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                     batch.delete(getFamily(key), key.toByteArray());
                 }
             }
+            if (batchNumber > 0) {
+                batch.singleDelete(metadataFamily, encodeBatchKey(batchNumber));
+            }
+            batch.put(metadataFamily, encodeBatchKey(batchNumber + 1), new byte[0]);
             database.write(syncedWrite, batch);
+            batchNumber++;
             sequenceFile.writeSequenceNumber(database.getLatestSequenceNumber());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -220,10 +273,14 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         return bound;
     }
 
+    /** A missing file or a bad sector is corruption. Other I/O errors, such as a denied access, do not show that data is lost. */
     private static RuntimeException convertException(RocksDBException exception) {
         Status status = exception.getStatus();
-        return status != null && status.getCode() == Status.Code.Corruption
-                ? new CorruptRecordException(String.valueOf(exception.getMessage()), exception)
+        String message = String.valueOf(exception.getMessage());
+        return (status != null && status.getCode() == Status.Code.Corruption)
+                        || message.contains("No such file or directory")
+                        || (message.contains("While pread") && message.contains("Input/output error"))
+                ? new CorruptRecordException(message, exception)
                 : new UncheckedIOException(new IOException(exception.getMessage(), exception));
     }
 }

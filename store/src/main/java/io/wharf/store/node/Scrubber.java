@@ -3,10 +3,6 @@ package io.wharf.store.node;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
-import io.wharf.store.proto.ListKeys;
-import io.wharf.store.proto.Reply;
-import io.wharf.store.proto.Request;
-import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.replica.NodeReplicas;
 import java.io.IOException;
@@ -30,7 +26,7 @@ final class Scrubber {
     private final Environment environment;
     private final Consumer<BlobBlocks> suspectListener;
 
-    /** {@code suspectListener} learns of each blob that may have to be fetched or removed. */
+    /** {@code suspectListener} learns of each blob that may have to be removed. */
     Scrubber(
             StorageNodeConfig config,
             NodeReplicas replicas,
@@ -46,21 +42,10 @@ final class Scrubber {
 
     /** Runs one pass. Throws {@link io.wharf.store.replica.CorruptRecordException} if a record is corrupt. */
     void scrubNode() throws IOException {
-        if (!replicas.hasMap()) {
+        if (replicas.findMap().isEmpty()) {
             return;
         }
-        for (Request request : replicas.createReplicaRequests()) {
-            ListKeys.Builder listing = ListKeys.newBuilder().setMaxLiveCount(Integer.MAX_VALUE);
-            Reply page;
-            do {
-                page = replicas.processQuery(
-                        request.toBuilder().setListKeys(listing).build());
-                for (KeyRecord record : page.getRecordsList()) {
-                    verifyObject(record.getKey());
-                    listing.setStartAfterKey(record.getKey());
-                }
-            } while (page.getTruncated());
-        }
+        replicas.getVerifier().verifyObjects(this::limitRate);
         blobs.visitBlobs(Instant.now().minus(config.scrubInterval()), blob -> {
             if (!readRecord(blob.getKey()).getValue().getBlobId().equals(blob.getBlobId())) {
                 suspectListener.accept(blob);
@@ -68,30 +53,13 @@ final class Scrubber {
         });
     }
 
-    private void verifyObject(ByteString key) {
-        KeyRecord record = readRecord(key);
-        if (record.getValue().getBlobId().isEmpty()) {
-            return;
-        }
-        BlobBlocks blob = BlobFormat.describeBlob(key, record.getValue());
-        long blockCount = BlobFormat.countBlocks(blob.getSizeBytes());
-        for (long block = 0; block < blockCount; block += BlobFormat.CHUNK_BLOCK_COUNT) {
-            ByteString data = blobs.readBlocks(BlobFormat.selectChunk(blob, block, blockCount));
-            if (data == null) {
-                suspectListener.accept(blob);
-                return;
-            }
-            limitRate(data.size());
-        }
-    }
-
     private KeyRecord readRecord(ByteString key) {
         KeyRecord record = replicas.readRecord(key);
-        limitRate(Math.max(MIN_RECORD_BYTES, record.getSerializedSize()));
+        limitRate(record.getSerializedSize());
         return record;
     }
 
     private void limitRate(long byteCount) {
-        environment.sleepNanos(byteCount * TimeUnit.SECONDS.toNanos(1) / BYTES_PER_SECOND);
+        environment.sleepNanos(Math.max(MIN_RECORD_BYTES, byteCount) * TimeUnit.SECONDS.toNanos(1) / BYTES_PER_SECOND);
     }
 }

@@ -8,6 +8,7 @@ import io.wharf.store.protocol.RpcEnvironment;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.NodeRows;
+import io.wharf.store.replica.RowSalvage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A server of the replicated object store. It starts as recovering, and is up once it has caught up with its peers. If
- * it finds its records corrupt, it discards them and rejoins; any other disk failure stops it.
+ * it finds its records corrupt, it keeps those that are readable and rejoins; any other disk failure stops it.
  */
 public final class StorageNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
@@ -129,9 +130,29 @@ public final class StorageNode implements AutoCloseable {
     }
 
     private NodeRuntime replaceCorruptRuntime(CorruptRecordException corruption) throws IOException {
-        LOG.error("discarding the records in {} and rejoining: {}", config.directory(), corruption.getMessage());
-        directory.discardRecords();
+        LOG.error("the records in {} are corrupt: {}", config.directory(), corruption.getMessage());
+        try {
+            int lostValueCount = salvageRecords();
+            LOG.warn(
+                    "kept the readable records in {}; {} values must be copied from peers",
+                    config.directory(),
+                    lostValueCount);
+        } catch (CorruptRecordException e) {
+            LOG.error("discarding the records in {} and rejoining: {}", config.directory(), e.getMessage());
+            directory.discardRecords();
+        }
         return new NodeRuntime(config, directory, environment);
+    }
+
+    /** Returns the number of lost values. */
+    private int salvageRecords() throws IOException {
+        int lostValueCount;
+        try (RocksRowStore source = new RocksRowStore(directory);
+                RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
+            lostValueCount = RowSalvage.copyRows(source, target);
+        }
+        directory.installSalvagedRecords();
+        return lostValueCount;
     }
 
     private void superviseRuntime() {
@@ -145,8 +166,10 @@ public final class StorageNode implements AutoCloseable {
                     if (!(e.getCause() instanceof CorruptRecordException corruption)) {
                         throw e;
                     }
-                    runtime.close();
+                    NodeRuntime predecessor = runtime;
+                    predecessor.close();
                     runtime = replaceCorruptRuntime(corruption);
+                    runtime.inheritMap(predecessor);
                 }
             }
         } catch (IOException | RuntimeException e) {

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.ThreadScheduling;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
+import io.wharf.store.replica.DiskWatchdog;
 import io.wharf.store.replica.NodeReplicas;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class WriteLoop implements AutoCloseable {
     private record Entry(Request request, int sizeBytes, Consumer<Reply> replyConsumer) {}
 
     private final NodeReplicas replicas;
+    private final DiskWatchdog watchdog;
     private final Consumer<Throwable> failureHandler;
     private final BlockingQueue<Entry> queue = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -30,8 +32,9 @@ final class WriteLoop implements AutoCloseable {
     private final Thread thread;
 
     /** After any failure the loop ends and calls {@code failureHandler}: memory may no longer match the disk. */
-    WriteLoop(NodeReplicas replicas, Consumer<Throwable> failureHandler) {
+    WriteLoop(NodeReplicas replicas, DiskWatchdog watchdog, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
+        this.watchdog = watchdog;
         this.failureHandler = failureHandler;
         this.thread = ThreadScheduling.LOW_LATENCY
                 .wrapFactory(Thread.ofPlatform().daemon().name("store-write").factory())
@@ -67,7 +70,9 @@ final class WriteLoop implements AutoCloseable {
                     batchBytes += entry.sizeBytes();
                 }
                 long startNanos = System.nanoTime();
+                Runnable finishOperation = watchdog.startWrite();
                 List<Reply> replies = replicas.processWrites(requests);
+                finishOperation.run();
                 batchNanos.add(System.nanoTime() - startNanos);
                 batchCount.increment();
                 queuedBytes.addAndGet(-batchBytes);

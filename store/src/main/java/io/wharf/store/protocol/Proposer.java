@@ -16,6 +16,8 @@ import io.wharf.store.proto.Value;
 import io.wharf.store.protocol.Environment.Response;
 import io.wharf.store.protocol.ShardClient.Round;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +37,12 @@ public final class Proposer {
 
     /** A read lets a concurrent write finish for this many attempts before it pre-empts the writer. */
     private static final int PASSIVE_READ_COUNT = 5;
+
+    /** Orders replies by their accepted ballots, and then puts a lost value first. */
+    private static final Comparator<Reply> VOTE_ORDER = Comparator.comparing(
+            reply -> reply.getRecords(0),
+            Comparator.comparing(KeyRecord::getBallot, Records.BALLOT_ORDER)
+                    .thenComparing(record -> !record.getValueLost()));
 
     /**
      * A write of {@code value}, whose ids the proposer fills in, if {@code condition} holds for the current record.
@@ -123,10 +131,10 @@ public final class Proposer {
             Round round = shard.runRound(
                     shard.createRequest().setReadKey(key).setContentPrefixBytes(prefixBytes),
                     timer,
-                    Proposer::haveSameBallot);
+                    (first, second) -> haveSameBallot(first, second) && isHighestValueKnown(first, second));
             Chosen chosen = null;
             if (round.hasQuorum()) {
-                Response first = round.quorum().getFirst();
+                Response first = selectHighestVote(round);
                 KeyRecord record = first.reply().getRecords(0);
                 record = needsContent ? fetchContent(shard, record, first.node()) : record;
                 chosen = record == null ? null : new Chosen(record, shard, first.node());
@@ -187,10 +195,7 @@ public final class Proposer {
         }
         Reply first = round.quorum().getFirst().reply();
         Reply second = round.quorum().getLast().reply();
-        Response highest = Records.isHigher(
-                        second.getRecords(0).getBallot(), first.getRecords(0).getBallot())
-                ? round.quorum().getLast()
-                : round.quorum().getFirst();
+        Response highest = selectHighestVote(round);
         long purgedEpoch = Math.max(
                 first.getStatus().getState().getPurgedEpoch(),
                 second.getStatus().getState().getPurgedEpoch());
@@ -232,7 +237,8 @@ public final class Proposer {
 
     /** Runs a round and, if it fails, learns the ballots and the epoch that the next one must exceed. */
     private Round runVote(ShardClient shard, Request.Builder request, RetryTimer timer) {
-        Round round = shard.runRound(request, timer);
+        Round round = shard.runRound(
+                request, timer, (first, second) -> !request.hasPrepare() || isHighestValueKnown(first, second));
         long highestEpoch = 0;
         for (Response response : round.responses()) {
             Reply reply = response.reply();
@@ -265,6 +271,19 @@ public final class Proposer {
                         .setContent(reply.getRecords(0).getContent())
                         .build()
                 : null;
+    }
+
+    /** Returns the earlier response of the quorum if neither is higher. */
+    private static Response selectHighestVote(Round round) {
+        Response first = round.quorum().getFirst();
+        Response second = round.quorum().getLast();
+        return VOTE_ORDER.compare(second.reply(), first.reply()) > 0 ? second : first;
+    }
+
+    private static boolean isHighestValueKnown(Reply first, Reply second) {
+        return !Collections.max(List.of(first, second), VOTE_ORDER)
+                .getRecords(0)
+                .getValueLost();
     }
 
     private static boolean haveSameBallot(Reply first, Reply second) {

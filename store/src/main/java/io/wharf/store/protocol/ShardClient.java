@@ -3,6 +3,7 @@ package io.wharf.store.protocol;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
@@ -12,6 +13,7 @@ import io.wharf.store.protocol.Environment.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -27,6 +29,8 @@ public final class ShardClient {
 
     /** How often a request that waits for a node checks whether waiting is still useful. */
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final Set<Reply.Code> FAILED_PROBE_CODES = Set.of(Reply.Code.UNREACHABLE, Reply.Code.DISK_STALLED);
 
     /** The replies of one round. {@code quorum} holds two that agree, in order of arrival, or is empty. */
     record Round(List<Response> quorum, List<Response> responses) {
@@ -104,9 +108,9 @@ public final class ShardClient {
         Response response = awaitResponse(
                 exchange,
                 environment.getTimeNanos() + router.getTimeout().toNanos(),
-                () -> callNodeWithinRound(node, createRequest().setGetStatus(true))
-                                .getCode()
-                        == Reply.Code.UNREACHABLE);
+                () -> FAILED_PROBE_CODES.contains(
+                        callNodeWithinRound(node, createRequest().setGetStatus(true))
+                                .getCode()));
         return response == null ? Reply.getDefaultInstance() : response.reply();
     }
 
@@ -236,7 +240,8 @@ public final class ShardClient {
 
     private static boolean isVote(Reply reply) {
         return switch (reply.getCode()) {
-            case OK, OLD_BALLOT, OLD_EPOCH, OTHER_VERSION -> true;
+            case OK -> reply.getRecordsList().stream().noneMatch(KeyRecord::getValueLost);
+            case OLD_BALLOT, OLD_EPOCH, OTHER_VERSION -> true;
             default -> false;
         };
     }

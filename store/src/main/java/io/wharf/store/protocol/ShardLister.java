@@ -112,6 +112,7 @@ final class ShardLister {
                 (lastCoveredKey == null ? recordsByKey : recordsByKey.headMap(lastCoveredKey, true)).values()) {
             KeyRecord first = copies.getFirst();
             boolean isChosen = copies.size() == 2
+                    && !first.getValueLost()
                     && first.getBallot().equals(copies.getLast().getBallot());
             KeyRecord record = isChosen
                     ? first

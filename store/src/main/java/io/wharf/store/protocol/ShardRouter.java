@@ -16,7 +16,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +41,13 @@ public final class ShardRouter {
     private final OptionalInt localNode;
     private volatile @Nullable Routes routes;
     private volatile Map<Integer, Long> witnessIncarnations = Map.of();
+
+    /** The cluster id of the map that each node last sent. */
+    private final Map<Integer, Long> reportedClusterIds = new ConcurrentHashMap<>();
+
+    /** The nodes whose last answer to a comparison of maps was that they belong to another cluster. */
+    private final Set<Integer> foreignNodes = ConcurrentHashMap.newKeySet();
+
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
 
@@ -164,14 +174,29 @@ public final class ShardRouter {
     public synchronized void refreshMap() {
         long nowNanos = environment.getTimeNanos();
         if (refreshExchange != null) {
-            while (refreshExchange.takeResponse(nowNanos) != null) {
-                // Taking a response reconciles the maps.
+            // Taking a response reconciles the maps.
+            for (Response response = refreshExchange.takeResponse(nowNanos);
+                    response != null;
+                    response = refreshExchange.takeResponse(nowNanos)) {
+                if (response.reply().getCode() == Reply.Code.CONDITION_FAILED) {
+                    foreignNodes.add(response.node());
+                } else {
+                    foreignNodes.remove(response.node());
+                }
             }
         }
         if (refreshExchange == null || nowNanos - refreshTimeNanos >= REFRESH_INTERVAL_NANOS) {
             refreshTimeNanos = nowNanos;
-            refreshExchange = requestMaps(listNodes());
+            // All nodes of an old map may have been replaced by those of the configuration.
+            refreshExchange = requestMaps(Stream.concat(listNodes().stream(), seedNodes.stream())
+                    .distinct()
+                    .toList());
         }
+    }
+
+    /** Returns whether two nodes report that this router's map belongs to another cluster. */
+    public boolean isRefusedAsForeign() {
+        return foreignNodes.size() >= 2;
     }
 
     /** Returns an exchange that reconciles the maps when a response reports another version. */
@@ -202,13 +227,29 @@ public final class ShardRouter {
 
     private void reconcileMaps(int node, Reply reply) {
         Routes current = routes;
-        // A node that was formatted by mistake before being added has the initial map of another cluster.
-        boolean isTrusted = reply.getMapVersion() > ShardLayout.INITIAL_VERSION || node < ShardLayout.REPLICA_COUNT;
-        if (reply.hasMap() && isTrusted) {
+        if (reply.hasMap()) {
+            reportedClusterIds.put(node, reply.getMap().getClusterId());
+        }
+        if (reply.hasMap() && isTrusted(node, reply, current)) {
             adoptMap(reply.getMap());
         } else if (current != null && reply.getMapVersion() < current.layout().getVersion()) {
             sendMap(List.of(node));
         }
+    }
+
+    /** One node may have the disk of another cluster, so it does not decide alone which cluster this process joins. */
+    private boolean isTrusted(int node, Reply reply, @Nullable Routes current) {
+        ShardMap map = reply.getMap();
+        if (map.getVersion() == ShardLayout.INITIAL_VERSION) {
+            // A node that was formatted by mistake before being added has the initial map of another cluster.
+            return node < ShardLayout.REPLICA_COUNT;
+        }
+        // Until the id is required, a single node may be the only one that has learned it.
+        boolean continuesMap =
+                current != null && (current.layout().getMap().getClusterId() != 0 || !map.getClusterIdRequired());
+        return continuesMap
+                || reply.getMapConfirmed()
+                || Collections.frequency(reportedClusterIds.values(), map.getClusterId()) >= 2;
     }
 
     private Routes awaitRoutes() {

@@ -91,6 +91,7 @@ final class Acceptor {
             }
             case ADOPT_PURGED_EPOCH ->
                 setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
+                        .clearUnidentified()
                         .setDamaged(true));
             case START_VOTING -> startVoting(request.getStartVoting());
             case FINISH_HANDOVER -> {
@@ -174,6 +175,8 @@ final class Acceptor {
                     return createReply(Code.NO_SPACE);
                 }
                 raiseEpoch(record.getBallot().getEpoch());
+                replaceRecord(current, record);
+            } else if (current.getValueLost() && record.getBallot().equals(current.getBallot())) {
                 replaceRecord(current, record);
             }
         }

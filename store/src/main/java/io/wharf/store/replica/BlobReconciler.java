@@ -2,6 +2,7 @@ package io.wharf.store.replica;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.RecordList;
@@ -15,6 +16,7 @@ import io.wharf.store.protocol.Shards;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,36 +27,74 @@ final class BlobReconciler {
     private final ShardClient shard;
     private final Proposer proposer;
     private final Replica replica;
+    private final NodeReplicas replicas;
     private final int nodeIndex;
 
-    BlobReconciler(ShardClient shard, Proposer proposer, Replica replica, int nodeIndex) {
+    /** The last failure of the current pass. One blob's failure must not keep the others from being fetched or removed. */
+    private @Nullable StoreUnavailableException failure;
+
+    BlobReconciler(ShardClient shard, Proposer proposer, Replica replica, NodeReplicas replicas) {
         this.shard = shard;
         this.proposer = proposer;
         this.replica = replica;
-        this.nodeIndex = nodeIndex;
+        this.replicas = replicas;
+        this.nodeIndex = replicas.getNodeIndex();
     }
 
     void reconcileBlobs() {
-        if (!replica.getStatus().getVoting() || !replica.getStatus().getVerified()) {
+        ReplicaStatus status = replica.getStatus();
+        if (!status.getVoting() || !status.getVerified()) {
             replica.setRestored(false);
             return;
         }
+        failure = null;
+        boolean holdsAllBlobs = reconcilePage(replicas.getVerifier().listDamagedBlobs(shard.getShard()));
+        for (List<KeyRecord> page = listPendingBlobs(ByteString.EMPTY);
+                !page.isEmpty();
+                page = listPendingBlobs(page.getLast().getValue().getBlobId())) {
+            holdsAllBlobs &= reconcilePage(page);
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        // A rejoin during the pass may have added pending blobs.
+        replica.setRestored(holdsAllBlobs
+                && !replica.getQueries().hasLostValues()
+                && replica.getStatus().getVoting()
+                && replica.getStatus().getState().getVersion().getJoinEpoch()
+                        == status.getState().getVersion().getJoinEpoch());
+    }
+
+    /** Returns whether the replica holds those blobs of {@code page} that it needs. */
+    private boolean reconcilePage(List<KeyRecord> page) {
         boolean holdsAllBlobs = true;
-        List<KeyRecord> page = listPendingBlobs(ByteString.EMPTY);
-        while (!page.isEmpty()) {
-            // One read of a key that is overwritten often supersedes all its blobs on the page.
-            Map<ByteString, KeyRecord> chosenRecords = new HashMap<>();
-            for (KeyRecord pending : page) {
-                if (replica.isSuperseded()) {
-                    return;
+        // One read of a key that is overwritten often supersedes all its blobs on the page.
+        Map<ByteString, KeyRecord> chosenRecords = new HashMap<>();
+        for (KeyRecord pending : page) {
+            Reply reply =
+                    resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), KeyRecord.getDefaultInstance()));
+            boolean isMissing = reply.getCode() == Reply.Code.NO_BLOB;
+            try {
+                if (isMissing) {
+                    isMissing = !restoreBlob(pending, reply);
+                } else if (reply.getCode() == Reply.Code.CONDITION_FAILED) {
+                    chosenRecords.put(
+                            pending.getKey(),
+                            removeBlob(pending, reply.getStatus()).toBuilder()
+                                    .clearContent()
+                                    .build());
                 }
-                holdsAllBlobs &= reconcileBlob(pending, chosenRecords);
+            } catch (StoreUnavailableException e) {
+                failure = e;
             }
-            page = listPendingBlobs(page.getLast().getValue().getBlobId());
+            if (isMissing) {
+                holdsAllBlobs = false;
+                replica.setRestored(false);
+            } else {
+                replicas.getVerifier().clearDamage(pending.getValue().getBlobId());
+            }
         }
-        if (holdsAllBlobs) {
-            replica.setRestored(true);
-        }
+        return holdsAllBlobs;
     }
 
     private List<KeyRecord> listPendingBlobs(ByteString startAfterBlobId) {
@@ -62,23 +102,16 @@ final class BlobReconciler {
                 .getRecordsList();
     }
 
-    /** Returns false if the blob is needed and no replica served it. */
-    private boolean reconcileBlob(KeyRecord pending, Map<ByteString, KeyRecord> chosenRecords) {
-        Reply reply =
-                resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), KeyRecord.getDefaultInstance()));
-        if (reply.getCode() == Reply.Code.NO_BLOB) {
-            return fetchBlob(reply.getRecords(0))
-                    && resolveBlob(pending, KeyRecord.getDefaultInstance()).getCode() == Reply.Code.OK;
+    /** Returns false if the blob is still needed and missing. */
+    private boolean restoreBlob(KeyRecord pending, Reply reply) {
+        if (!replicas.hasSpaceForBlobs()) {
+            return false;
         }
-        if (reply.getCode() == Reply.Code.CONDITION_FAILED) {
-            chosenRecords.put(
-                    pending.getKey(),
-                    removeBlob(pending, reply.getStatus()).toBuilder()
-                            .clearContent()
-                            .build());
-            return true;
+        if (!fetchBlob(reply.getRecords(0))) {
+            // The peers remove a blob after a write that this replica may have missed.
+            installRecord(proposer.readRecord(pending.getKey(), true).record(), reply.getStatus());
         }
-        return reply.getCode() == Reply.Code.OK;
+        return resolveBlob(pending, KeyRecord.getDefaultInstance()).getCode() != Reply.Code.NO_BLOB;
     }
 
     private boolean fetchBlob(KeyRecord record) {
@@ -114,22 +147,30 @@ final class BlobReconciler {
 
     @CanIgnoreReturnValue
     private boolean tryRemoveBlob(KeyRecord pending, KeyRecord chosen, ReplicaStatus status) {
+        installRecord(chosen, status);
+        return resolveBlob(pending, chosen).getCode() != Reply.Code.CONDITION_FAILED;
+    }
+
+    private void installRecord(KeyRecord chosen, ReplicaStatus status) {
         new Peer(shard, nodeIndex, status)
                 .callInGeneration(shard.createRequest()
                         .setInstallRecords(RecordList.newBuilder().addRecords(chosen)));
-        return resolveBlob(pending, chosen).getCode() != Reply.Code.CONDITION_FAILED;
     }
 
     private Reply resolveBlob(KeyRecord pending, KeyRecord chosen) {
         boolean namesBlob =
                 chosen.getValue().getBlobId().equals(pending.getValue().getBlobId());
         Ballot chosenBallot = namesBlob ? Ballot.getDefaultInstance() : chosen.getBallot();
-        return shard.callNode(
+        Reply reply = shard.callNode(
                 nodeIndex,
                 shard.createRequest()
                         .setResolveBlob(ResolveBlob.newBuilder()
                                 .setKey(pending.getKey())
                                 .setBlobId(pending.getValue().getBlobId())
                                 .setChosenBallot(chosenBallot)));
+        return switch (reply.getCode()) {
+            case OK, NO_BLOB, CONDITION_FAILED -> reply;
+            default -> throw new StoreUnavailableException("RESOLVE_BLOB on the local node: " + reply.getCode(), null);
+        };
     }
 }

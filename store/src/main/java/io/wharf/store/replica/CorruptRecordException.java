@@ -2,7 +2,7 @@ package io.wharf.store.replica;
 
 import org.jspecify.annotations.Nullable;
 
-/** A stored record is unreadable. It must never be taken as absent, so the node discards all records and rejoins. */
+/** A stored row is unreadable. It must never be taken as absent, so the node restarts after a {@link RowSalvage}. */
 public final class CorruptRecordException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

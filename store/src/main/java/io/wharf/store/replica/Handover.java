@@ -32,7 +32,8 @@ final class Handover {
         if (!replica.isRestored()) {
             Peer source = Peer.fetchReplica(
                     shard, Shards.findMoveSource(shard.getShard()).orElseThrow());
-            RecordCopy.copyHigherRecords(Peer.fetchReplica(shard, nodeIndex), List.of(source));
+            RecordCopy.copyHigherRecords(
+                    Peer.fetchReplica(shard, nodeIndex), List.of(source), RecordCopy.LostValues.SKIP);
             replica.setRestored(true);
         }
     }
@@ -56,7 +57,7 @@ final class Handover {
             Peer source =
                     Peer.fetchReplica(shard, shard.getShard().getDeparting().getNode());
             RecordCopy.discardDifferingRecords(self, source);
-            RecordCopy.copyHigherRecords(self, List.of(source));
+            RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY);
             state = source.getState();
         }
         // Once both have this version, a predecessor that is unaware of it finds no partner for a quorum.

@@ -10,6 +10,7 @@ import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Shards;
@@ -43,12 +44,14 @@ public final class NodeReplicas {
     private final BlobStore blobs;
     private final long incarnation;
     private final WitnessTable witnessTable;
+    private final DiskVerifier verifier;
     private final Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
 
     /** Includes the changes of the current batch. */
     private Assignment writerAssignment = new Assignment(null, new TreeMap<>());
 
     private volatile Assignment durableAssignment;
+    private volatile boolean mapConfirmed;
 
     /** Opens the replicas. {@code incarnation} must differ from that of every earlier start. */
     public NodeReplicas(int nodeIndex, RowStore rows, BlobStore blobs, long incarnation) {
@@ -64,6 +67,7 @@ public final class NodeReplicas {
                             shard -> writerAssignment.replicas().put(shard.getFirstSlot(), openReplica(layout, shard)));
         });
         durableAssignment = writerAssignment;
+        verifier = new DiskVerifier(rows, blobs, this::getAssignment);
     }
 
     /** Applies the requests in order with at most one sync. Not thread-safe; after an exception the object is unusable. */
@@ -84,12 +88,12 @@ public final class NodeReplicas {
     }
 
     /** Returns the reply to a request that was not processed. */
-    public Reply createFailureReply() {
-        return signReply(Messages.createReply(Reply.Code.UNREACHABLE));
+    public Reply createFailureReply(Reply.Code code) {
+        return signReply(Messages.createReply(code));
     }
 
-    public boolean hasMap() {
-        return durableAssignment.layout() != null;
+    public Optional<ShardMap> findMap() {
+        return Optional.ofNullable(durableAssignment.layout()).map(ShardLayout::getMap);
     }
 
     public List<ShardState> listStates() {
@@ -98,11 +102,17 @@ public final class NodeReplicas {
                 .toList();
     }
 
-    /** Returns a request without an operation for each replica. */
-    public List<Request> createReplicaRequests() {
-        return durableAssignment.replicas().values().stream()
-                .map(replica -> createRequest(replica.getShard()).build())
-                .toList();
+    public DiskVerifier getVerifier() {
+        return verifier;
+    }
+
+    boolean hasSpaceForBlobs() {
+        return blobs.hasSpace();
+    }
+
+    /** Records that a quorum has answered a request with this node's cluster id. */
+    void confirmMap() {
+        mapConfirmed = true;
     }
 
     /** Returns the durable record with its content, even if the node no longer holds the key's shard. Needs a map. */
@@ -177,9 +187,11 @@ public final class NodeReplicas {
         if (request.hasReadBlocks()) {
             // A blob never changes, so any copy will do.
             ByteString data = blobs.readBlocks(request.getReadBlocks());
-            return data == null
-                    ? Messages.createReply(Reply.Code.NO_BLOB)
-                    : Messages.createReply(Reply.Code.OK).setData(data);
+            if (data == null) {
+                verifier.reportFailedRead(request.getReadBlocks());
+                return Messages.createReply(Reply.Code.NO_BLOB);
+            }
+            return Messages.createReply(Reply.Code.OK).setData(data);
         }
         Replica replica = findRequestedReplica(request, assignment);
         if (replica == null) {
@@ -225,24 +237,25 @@ public final class NodeReplicas {
     }
 
     /**
-     * Until its map has a cluster id, a node adopts a map only from itself and the nodes that it was formatted with. A
-     * process that is left over from an earlier cluster at the same addresses may send one too.
+     * Until its map has a cluster id, a node adopts only a map that it has requested itself. A process of an earlier cluster
+     * at the same addresses may send one too, and a delayed map may not yet require the id.
      */
     private boolean mayAdoptFromSender(Request request) {
         ShardLayout layout = writerAssignment.layout();
-        if (layout != null && layout.getMap().getClusterId() != 0) {
-            return true;
-        }
-        return request.hasSenderNode()
-                && (request.getSenderNode() == nodeIndex
-                        || (layout != null
-                                && layout.findNode(request.getSenderNode()).isPresent()));
+        return (layout != null && layout.getMap().getClusterId() != 0)
+                || (request.hasSenderNode() && request.getSenderNode() == nodeIndex);
     }
 
-    private static Reply.Builder reportMap(Reply.Code code, Request request, Assignment assignment) {
+    private Reply.Builder reportMap(Reply.Code code, Request request, Assignment assignment) {
         Reply.Builder reply = Messages.createReply(code).setMapVersion(assignment.getMapVersion());
         ShardLayout layout = assignment.layout();
-        return layout != null && layout.getVersion() > request.getMapVersion() ? reply.setMap(layout.getMap()) : reply;
+        if (layout != null && layout.getVersion() > request.getMapVersion()) {
+            reply.setMap(layout.getMap())
+                    .setMapConfirmed(mapConfirmed
+                            || assignment.replicas().values().stream()
+                                    .anyMatch(replica -> replica.getStatus().getVoting()));
+        }
+        return reply;
     }
 
     /** Changes the map and the states of the replicas in one batch. No record is read or written. */
@@ -253,8 +266,12 @@ public final class NodeReplicas {
             return;
         }
         ShardLayout layout = new ShardLayout(map);
+        boolean isUnidentified = previousLayout != null
+                && previousLayout.getMap().getClusterId() == 0
+                && map.getClusterIdRequired()
+                && !hasAcceptedClusterId(previousLayout, map.getClusterId());
         for (Replica replica : previous.replicas().values()) {
-            if (!map.getShardsList().contains(replica.getShard())) {
+            if (isUnidentified || !map.getShardsList().contains(replica.getShard())) {
                 replica.markSuperseded();
                 new RecordTable(rows, layout, replica.getShard(), batch).removeState();
             }
@@ -262,17 +279,28 @@ public final class NodeReplicas {
         writerAssignment = new Assignment(layout, new TreeMap<>());
         for (MapShard shard : listHeldShards(layout)) {
             Replica predecessor = previous.findReplica(shard.getFirstSlot());
-            writerAssignment.replicas().put(shard.getFirstSlot(), continueReplica(layout, shard, predecessor));
+            writerAssignment
+                    .replicas()
+                    .put(shard.getFirstSlot(), continueReplica(layout, shard, predecessor, isUnidentified));
         }
         NodeRows.putMap(map, batch);
     }
 
-    private Replica continueReplica(ShardLayout layout, MapShard shard, @Nullable Replica predecessor) {
+    /** Returns whether the disk holds a vote for a map with {@code clusterId}, which shows its origin as well as adopting it would. */
+    private boolean hasAcceptedClusterId(ShardLayout layout, long clusterId) {
+        KeyRecord record = openDurableTable(layout, layout.getShard(MapRegister.KEY))
+                .getRecordWithContent(MapRegister.KEY, Long.MAX_VALUE);
+        return Messages.parseMessage(ShardMap.parser(), record.getContent()).getClusterId() == clusterId;
+    }
+
+    private Replica continueReplica(
+            ShardLayout layout, MapShard shard, @Nullable Replica predecessor, boolean isUnidentified) {
         if (predecessor != null && !predecessor.isSuperseded()) {
             return predecessor;
         }
         Replica replica = openReplica(layout, shard);
         if (predecessor != null
+                && !isUnidentified
                 && Shards.findReplica(predecessor.getShard(), nodeIndex).equals(Shards.findReplica(shard, nodeIndex))) {
             replica.inheritState(predecessor, nodeIndex);
         } else {
@@ -280,6 +308,7 @@ public final class NodeReplicas {
             replica.getAcceptor()
                     .setState(ShardState.newBuilder()
                             .setDamaged(true)
+                            .setUnidentified(isUnidentified)
                             .setAwaitsHandover(Shards.isMoveTarget(shard, nodeIndex)));
         }
         return replica;

@@ -9,12 +9,15 @@ import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Shards;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The rows that belong to a node as a whole: its shard map, and their creation. */
 public final class NodeRows {
     private static final ByteString MAP_ROW_KEY = ByteString.copyFromUtf8("M");
+    static final ByteString STATE_ROW_PREFIX = ByteString.copyFromUtf8("S");
     private static final int UPGRADE_BATCH_ROW_COUNT = 50_000;
 
     private NodeRows() {}
@@ -33,11 +36,11 @@ public final class NodeRows {
     }
 
     /**
-     * Converts rows without a shard map, which are those of format 1: rebuilds the buckets, which now follow the slots,
-     * and then stores {@code initialLayout}. An interrupted conversion starts again.
+     * Converts rows with a state but no shard map, which are those of format 1: rebuilds the buckets, which now follow the
+     * slots, and then stores {@code initialLayout}. An interrupted conversion starts again.
      */
     public static void upgradeRows(ShardLayout initialLayout, RowStore rows) {
-        if (readMap(rows).isPresent()) {
+        if (readMap(rows).isPresent() || !hasState(rows)) {
             return;
         }
         Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
@@ -57,6 +60,28 @@ public final class NodeRows {
         }
         putMap(initialLayout.getMap(), batch);
         writeBatch(rows, batch);
+    }
+
+    /** Reads all rows except the content, and throws {@link CorruptRecordException} unless they agree. Call it before any write. */
+    public static void verifyRows(RowStore rows) {
+        readMap(rows).ifPresent(map -> openPartitions(map, rows, Map.of()).forEach(RecordTable::verifyIndexRows));
+    }
+
+    /** Returns one table for each partition, which no later version of {@code map} changes. */
+    static List<RecordTable> openPartitions(ShardMap map, RowStore rows, Map<ByteString, Optional<ByteString>> batch) {
+        ShardLayout layout = ShardLayout.createInitial(map.getFormattedNodeCount());
+        return layout.getMap().getShardsList().stream()
+                .map(partition -> new RecordTable(rows, layout, partition, batch))
+                .toList();
+    }
+
+    private static boolean hasState(RowStore rows) {
+        AtomicBoolean isFound = new AtomicBoolean();
+        rows.scanRows(STATE_ROW_PREFIX, STATE_ROW_PREFIX, (_, _) -> {
+            isFound.set(true);
+            return false;
+        });
+        return isFound.get();
     }
 
     static Optional<ShardMap> readMap(RowStore rows) {

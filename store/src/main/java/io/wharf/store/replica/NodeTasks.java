@@ -1,5 +1,7 @@
 package io.wharf.store.replica;
 
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.ShardLayout;
@@ -11,6 +13,7 @@ import io.wharf.store.replica.ReplicaTasks.Settings;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -22,6 +25,8 @@ public final class NodeTasks {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration IDLE_PLAN_INTERVAL = Duration.ofSeconds(2);
+    private static final String FOREIGN_DISK_MESSAGE =
+            "its directory belongs to another cluster than its peers; start it with its own or an empty one";
 
     private final ShardRouter router;
     private final MapRegister register;
@@ -35,6 +40,8 @@ public final class NodeTasks {
 
     /** The version that the first read of the map register returned, or 0. An old disk may have an older one. */
     private volatile long confirmedMapVersion;
+
+    private volatile boolean diskVerified;
 
     /**
      * {@code seedNodes} are the configured storage nodes and witnesses. {@code threadStarter} runs a named task on a thread
@@ -57,6 +64,11 @@ public final class NodeTasks {
         this.witnessRestore = new WitnessRestore(router, nodeIndex);
     }
 
+    /** Lets a node that has lost its rows find its peers by {@code map}, which it held before. */
+    public void adoptMap(ShardMap map) {
+        router.adoptMap(map);
+    }
+
     public void startTasks() {
         startReplicaTasks(settings.trustDisk());
         if (Witnesses.isWitness(nodeIndex)) {
@@ -66,6 +78,7 @@ public final class NodeTasks {
                     () -> ReplicaTasks.RECOVERY_INTERVAL,
                     witnessRestore::isFinished);
         }
+        runner.startTask("verify", this::verifyDisk, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> diskVerified);
         runner.startTask("map", this::followMap, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> false);
         runner.startTask("gossip", router::refreshMap, settings::repairInterval, () -> false);
         runner.startTask("rebalance", this::advanceMap, this::getPlanInterval, () -> false);
@@ -73,14 +86,45 @@ public final class NodeTasks {
                 "drop", new ShardDrop(router, replicas)::dropUnassignedShards, settings::repairInterval, () -> false);
     }
 
-    /** Returns whether the node is known to have a current map, and none of its replicas lacks data. */
+    /** Returns whether the node is known to have a current map, has read all its data, and none of its replicas lacks any. */
     public boolean isUp() {
+        return findRecoveryCause().isEmpty();
+    }
+
+    /** Returns why the node is not up, or empty if it is. */
+    public Optional<String> findRecoveryCause() {
+        // The verification reports damage before it ends, so this flag is read first.
+        boolean isVerified = diskVerified;
         long confirmedVersion = confirmedMapVersion;
         Assignment assignment = replicas.getAssignment();
-        return confirmedVersion > 0
-                && (!Witnesses.isWitness(nodeIndex) || witnessRestore.isFinished())
-                && assignment.getMapVersion() >= confirmedVersion
-                && assignment.replicas().values().stream().allMatch(replica -> isReplicaUp(replica, confirmedVersion));
+        if (confirmedVersion == 0 && router.isRefusedAsForeign()) {
+            return Optional.of(FOREIGN_DISK_MESSAGE);
+        }
+        // Every version after the initial one has a cluster id.
+        if (confirmedVersion == 0
+                || assignment.getMapVersion() < Math.max(confirmedVersion, ShardLayout.INITIAL_VERSION + 1)) {
+            return Optional.of("waiting for a storage majority");
+        }
+        if (Witnesses.isWitness(nodeIndex) && !witnessRestore.isFinished()) {
+            return Optional.of("waiting for the storage nodes to catch up and to use this witness");
+        }
+        for (Replica replica : assignment.replicas().values()) {
+            if (!isReplicaUp(replica, confirmedVersion)
+                    || !replicas.getVerifier()
+                            .listDamagedBlobs(replica.getShard())
+                            .isEmpty()) {
+                return Optional.of(
+                        replicas.hasSpaceForBlobs()
+                                ? "catching up with its peers"
+                                : "cannot catch up, because less than storage.reserved_mb is free");
+            }
+        }
+        return isVerified ? Optional.empty() : Optional.of("verifying its disk");
+    }
+
+    private void verifyDisk() {
+        replicas.getVerifier().verifyObjects(_ -> {});
+        diskVerified = true;
     }
 
     private boolean isReplicaUp(Replica replica, long confirmedVersion) {
@@ -106,7 +150,7 @@ public final class NodeTasks {
         }
         for (Replica replica : assignment.replicas().values()) {
             if (!startedReplicas.contains(replica)) {
-                new ReplicaTasks(runner, router, replica, nodeIndex).startTasks(settings, trustDisk);
+                new ReplicaTasks(runner, router, replica, replicas).startTasks(settings, trustDisk);
             }
         }
         startedReplicas = Set.copyOf(assignment.replicas().values());
@@ -115,7 +159,7 @@ public final class NodeTasks {
     /** All three members of the map's shard plan. They need no leader, since each write of the map is conditional. */
     private void advanceMap() {
         if (confirmedMapVersion == 0) {
-            confirmedMapVersion = register.readLayout().getVersion();
+            confirmMap();
         }
         if (router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)) {
             RebalancePlanner.planNextMap(register.readLayout(), router, witnessCount)
@@ -130,10 +174,24 @@ public final class NodeTasks {
         }
     }
 
+    private void confirmMap() {
+        try {
+            confirmedMapVersion = register.readLayout().getVersion();
+        } catch (StoreUnavailableException e) {
+            throw router.isRefusedAsForeign()
+                    ? new StoreUnavailableException("node " + nodeIndex + " is refused: " + FOREIGN_DISK_MESSAGE, e)
+                    : e;
+        }
+        replicas.confirmMap();
+    }
+
     private Duration getPlanInterval() {
         if (confirmedMapVersion == 0) {
             return ReplicaTasks.RECOVERY_INTERVAL;
         }
-        return RebalancePlanner.isBalanced(router.getLayout()) ? IDLE_PLAN_INTERVAL : ReplicaTasks.MONITOR_INTERVAL;
+        ShardLayout layout = router.getLayout();
+        return RebalancePlanner.isBalanced(layout) && layout.getMap().getClusterIdRequired()
+                ? IDLE_PLAN_INTERVAL
+                : ReplicaTasks.MONITOR_INTERVAL;
     }
 }

@@ -6,6 +6,7 @@ import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Member;
 import io.wharf.store.proto.ReplicaStatus;
 import io.wharf.store.proto.ShardMap;
+import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
@@ -53,11 +54,30 @@ public final class RebalancePlanner {
             planner.startMoves(map);
         }
         planner.removeEmptyNodes(map);
+        planner.establishClusterId(map);
         return map.build().equals(layout.getMap())
                 ? Optional.empty()
                 : Optional.of(map.setVersion(planner.nextVersion)
                         .setClusterId(layout.getOrDrawClusterId(router.getEnvironment()))
                         .build());
+    }
+
+    /** The first change gives every shard a new version, so that a replica without the cluster id is in no later quorum. */
+    private void establishClusterId(ShardMap.Builder map) {
+        map.getShardsBuilderList().stream()
+                .filter(shard -> shard.getVersion() == ShardLayout.INITIAL_VERSION)
+                .forEach(shard -> shard.setVersion(nextVersion));
+        if (map.getClusterId() != 0 && !map.getClusterIdRequired()) {
+            map.setClusterIdRequired(
+                    layout.listNodes(State.ACTIVE, State.DRAINING).stream().allMatch(this::hasClusterId));
+        }
+    }
+
+    private boolean hasClusterId(int node) {
+        ShardClient client = router.getShard(MapRegister.KEY);
+        return client.callNodeWithinRound(node, client.createRequest().setGetMap(true))
+                        .getMapVersion()
+                > ShardLayout.INITIAL_VERSION;
     }
 
     private List<MapShard> advanceShard(MapShard shard) {
@@ -110,14 +130,15 @@ public final class RebalancePlanner {
         }
     }
 
-    /** The swap stops one voter, so it waits until all three are up. */
+    /** The swap stops one voter, so it waits until all three vote. One may lack blobs, since only a move relieves a full disk. */
     private void swapMember(MapShard shard, MapShard.Builder next) {
         if (!hasState(shard.getIncoming(), State.ACTIVE)) {
             next.clearMove().clearMovingPosition();
         } else if (fetchTargetStatus(shard).getRestored()
                 && pollMembers(shard).stream()
-                                .filter(peer ->
-                                        isUp(peer.status()) && !peer.getState().hasExcludedNode())
+                                .filter(peer -> peer.status().getVoting()
+                                        && peer.status().getVerified()
+                                        && !peer.getState().hasExcludedNode())
                                 .count()
                         == ShardLayout.REPLICA_COUNT) {
             next.setDeparting(shard.getMembers(shard.getMovingPosition()))

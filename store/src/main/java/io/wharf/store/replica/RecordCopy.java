@@ -1,6 +1,7 @@
 package io.wharf.store.replica;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.RecordList;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -18,10 +21,18 @@ import java.util.stream.IntStream;
 final class RecordCopy {
     private static final int KEYS_PER_FETCH = 512;
 
+    /** What a copy does with a record whose value the source has lost. */
+    enum LostValues {
+        /** Installs the ballot, for which the local replica may have voted, so that no older value can be chosen. */
+        COPY,
+        SKIP
+    }
+
     private RecordCopy() {}
 
-    /** Removes each record that {@code source} does not hold at the same ballot. */
+    /** Removes each record whose value is lost, or that {@code source} does not hold at the same ballot. */
     static void discardDifferingRecords(Peer self, Peer source) {
+        ValueRepair.findLostValues(self, records -> discardRecords(self, records));
         Differences.findDifferences(self, source, differences -> {
             List<KeyRecord> records = differences.stream()
                     .filter(difference -> !difference.localBallot().equals(Ballot.getDefaultInstance()))
@@ -30,19 +41,33 @@ final class RecordCopy {
                             .setBallot(difference.localBallot())
                             .build())
                     .toList();
-            for (List<KeyRecord> batch : Lists.partition(records, KEYS_PER_FETCH)) {
-                self.callInGeneration(self.shard()
-                        .createRequest()
-                        .setDiscardRecords(RecordList.newBuilder().addAllRecords(batch)));
-            }
+            discardRecords(self, records);
         });
+    }
+
+    private static void discardRecords(Peer self, List<KeyRecord> records) {
+        for (List<KeyRecord> batch : Lists.partition(records, KEYS_PER_FETCH)) {
+            self.callInGeneration(self.shard()
+                    .createRequest()
+                    .setDiscardRecords(RecordList.newBuilder().addAllRecords(batch)));
+        }
     }
 
     /**
      * Installs, for each key, the highest record of {@code sources} if it exceeds the local one. It never installs a lower
-     * one first: after an interrupted copy, that record would be on two replicas and so look chosen.
+     * one first: after an interrupted copy, that record would be on two replicas and so look chosen. Returns
+     * whether it skipped no record.
      */
-    static void copyHigherRecords(Peer self, List<Peer> sources) {
+    @CanIgnoreReturnValue
+    static boolean copyHigherRecords(Peer self, List<Peer> sources, LostValues lostValues) {
+        AtomicBoolean isComplete = new AtomicBoolean(true);
+        Predicate<KeyRecord> filter = record -> {
+            if (record.getValueLost() && lostValues == LostValues.SKIP) {
+                isComplete.set(false);
+                return false;
+            }
+            return true;
+        };
         for (Peer source : sources) {
             Differences.findDifferences(self, source, differences -> {
                 List<KeyRecord> keys = differences.stream()
@@ -57,14 +82,15 @@ final class RecordCopy {
                     for (Peer other : sources) {
                         if (other.node() != source.node()) {
                             List<KeyRecord> supersededKeys = selectSupersededKeys(other, batch);
-                            copyRecords(self, other, supersededKeys);
+                            copyRecords(self, other, supersededKeys, filter);
                             supersededKeys.forEach(remainingKeys::remove);
                         }
                     }
-                    copyRecords(self, source, List.copyOf(remainingKeys));
+                    copyRecords(self, source, List.copyOf(remainingKeys), filter);
                 }
             });
         }
+        return isComplete.get();
     }
 
     /** Returns those of {@code keys} for which {@code peer} has accepted a higher ballot. */
@@ -85,7 +111,7 @@ final class RecordCopy {
         return supersededKeys;
     }
 
-    private static void copyRecords(Peer self, Peer source, List<KeyRecord> keys) {
+    private static void copyRecords(Peer self, Peer source, List<KeyRecord> keys, Predicate<KeyRecord> filter) {
         ShardClient shard = self.shard();
         TransferPacer pacer = new TransferPacer(
                 shard.getEnvironment(),
@@ -97,7 +123,8 @@ final class RecordCopy {
             List<KeyRecord> records = source.queryReplica(shard.createRequest().setFetchRecords(request))
                     .getRecordsList();
             self.callInGeneration(shard.createRequest()
-                    .setInstallRecords(RecordList.newBuilder().addAllRecords(records)));
+                    .setInstallRecords(RecordList.newBuilder()
+                            .addAllRecords(records.stream().filter(filter).toList())));
             copiedCount += records.size();
             pacer.pauseAfterStep();
         }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class RecordTable {
     private final ByteString digestPrefix;
     private final ByteString tombstonePrefix;
     private final ByteString pendingBlobPrefix;
+    private final ByteString lostValuePrefix;
 
     RecordTable(RowStore rows, ShardLayout layout, MapShard shard, Map<ByteString, Optional<ByteString>> batch) {
         this.layout = layout;
@@ -67,6 +69,7 @@ final class RecordTable {
         digestPrefix = createPrefix('D', partition);
         tombstonePrefix = createPrefix('T', partition);
         pendingBlobPrefix = createPrefix('P', partition);
+        lostValuePrefix = createPrefix('L', partition);
     }
 
     /** Returns the stored state. A disk without one is damaged, because only formatting creates it. */
@@ -129,6 +132,9 @@ final class RecordTable {
             batch.put(tombstonePrefix.concat(key), record.getValue().getDeleted() ? ballot : Optional.empty());
         }
 
+        if (previous.getValueLost() || record.getValueLost()) {
+            batch.put(lostValuePrefix.concat(key), record.getValueLost() ? ballot : Optional.empty());
+        }
         indexRecord(previous, record);
     }
 
@@ -183,6 +189,50 @@ final class RecordTable {
         return digests;
     }
 
+    /**
+     * Reads all rows of a whole partition except the content, and throws {@link CorruptRecordException} unless its records,
+     * buckets and digests agree. No row may change meanwhile.
+     */
+    void verifyIndexRows() {
+        Map<Integer, Long> recordDigests = new TreeMap<>();
+        scanRecords(ByteString.EMPTY, ByteString.EMPTY, record -> {
+            addToDigest(recordDigests, record);
+            return true;
+        });
+        Map<Integer, Long> bucketDigests = new TreeMap<>();
+        scanBuckets(record -> addToDigest(bucketDigests, record));
+        if (!recordDigests.equals(bucketDigests) || !recordDigests.equals(getDigests())) {
+            throw new CorruptRecordException(
+                    "the records from slot " + shard.getFirstSlot() + " on do not match their digests", null);
+        }
+        for (ByteString prefix : List.of(tombstonePrefix, pendingBlobPrefix, lostValuePrefix)) {
+            rows.scanRows(prefix, prefix, (_, _) -> true);
+        }
+    }
+
+    private void addToDigest(Map<Integer, Long> digests, KeyRecord record) {
+        digests.merge(computeBucket(record.getKey()), hashRecord(record), (first, second) -> first ^ second);
+    }
+
+    /** Visits the key and ballot of each bucket row of the whole partition. */
+    void scanBuckets(Consumer<KeyRecord> visitor) {
+        rows.scanRows(bucketPrefix, bucketPrefix, (rowKey, row) -> {
+            visitor.accept(KeyRecord.newBuilder()
+                    .setKey(rowKey.substring(PREFIX_BYTES + Short.BYTES))
+                    .setBallot(Messages.parseMessage(Ballot.parser(), row))
+                    .build());
+            return true;
+        });
+    }
+
+    /** Returns the keys and ballots of the records after {@code startAfterKey} whose values are lost. */
+    List<KeyRecord> listLostValues(ByteString startAfterKey, int maxCount) {
+        return listBallots(
+                lostValuePrefix,
+                maxCount,
+                (key, _) -> Records.KEY_ORDER.compare(key, startAfterKey) > 0 && containsKey(key));
+    }
+
     /** Returns the keys and ballots of a bucket. */
     List<KeyRecord> listBucket(int bucket) {
         return listBallots(bucketPrefix.concat(encodeShort(bucket)), Integer.MAX_VALUE, (_, _) -> true);
@@ -194,11 +244,14 @@ final class RecordTable {
                 tombstonePrefix, maxCount, (key, ballot) -> ballot.getEpoch() < endEpoch && containsKey(key));
     }
 
+    boolean isBlobPending(ByteString blobId) {
+        return getRow(pendingBlobPrefix.concat(blobId)) != null;
+    }
+
     /** Records whether the blob has to be fetched or removed. */
     void setBlobPending(ByteString key, ByteString blobId, boolean isPending) {
-        ByteString rowKey = pendingBlobPrefix.concat(blobId);
-        if (isPending != (getRow(rowKey) != null)) {
-            batch.put(rowKey, isPending ? Optional.of(key) : Optional.empty());
+        if (isPending != isBlobPending(blobId)) {
+            batch.put(pendingBlobPrefix.concat(blobId), isPending ? Optional.of(key) : Optional.empty());
         }
     }
 

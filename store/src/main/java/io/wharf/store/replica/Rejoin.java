@@ -88,7 +88,7 @@ final class Rejoin {
                     && isComplete(source)
                     && Records.excludesNode(source.getState(), self.node())) {
                 self = self.applyFence(Fence.newBuilder().setStopVoting(true));
-                RecordCopy.copyHigherRecords(self, List.of(source));
+                RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.SKIP);
                 return;
             }
         }
@@ -185,11 +185,15 @@ final class Rejoin {
             sources.forEach(source -> RecordCopy.discardDifferingRecords(self, source));
             self.callInGeneration(shard.createRequest().setAdoptPurgedEpoch(purgedEpoch));
         }
-        RecordCopy.copyHigherRecords(self, sources);
+        // A source that has lost a value has the shard's one bad disk, unless the local disk is known to be bad too.
+        // Otherwise the local votes are intact, and the repair of that value may need them.
+        boolean lacksVotes = isDamaged(self) || !witnesses.holdsAttestedVotes(self);
+        boolean isSynced = RecordCopy.copyHigherRecords(
+                self, sources, lacksVotes ? RecordCopy.LostValues.COPY : RecordCopy.LostValues.SKIP);
         self.callInGeneration(shard.createRequest()
                 .setStartVoting(createVotingState()
-                        .setComplete(isComplete)
-                        .setSyncedEpoch(fenceEpoch)
+                        .setComplete(isComplete && isSynced)
+                        .setSyncedEpoch(isSynced ? fenceEpoch : self.getState().getSyncedEpoch())
                         .setPurgePreparedEpoch(getMaxEpoch(ShardState::getPurgePreparedEpoch))
                         .setPurgedEpoch(purgedEpoch)));
         LOG.info(
@@ -205,9 +209,10 @@ final class Rejoin {
                 .setPairingEpoch(getMaxEpoch(ShardState::getPairingEpoch));
     }
 
-    /** Returns whether the replica's disk predates a purge for which all three replicas were prepared. */
+    /** Returns whether the replica's disk predates the cluster id, or a purge for which all three replicas were prepared. */
     private boolean isOutdated(Peer replica) {
-        return replica.getState().getPurgePreparedEpoch() < getMaxEpoch(ShardState::getPurgedEpoch);
+        return replica.getState().getUnidentified()
+                || replica.getState().getPurgePreparedEpoch() < getMaxEpoch(ShardState::getPurgedEpoch);
     }
 
     private boolean isDamaged(Peer replica) {

@@ -75,6 +75,9 @@ final class Replica {
 
     /** Call it when the acceptor's changes are durable. */
     void publishStatus() {
+        if (durableStatus.getVoting() && !acceptor.getStatus().getVoting()) {
+            restored = false;
+        }
         durableStatus = acceptor.getStatus();
     }
 

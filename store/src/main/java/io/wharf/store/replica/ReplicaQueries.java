@@ -48,6 +48,8 @@ final class ReplicaQueries {
                 fetchRecords(request.getFetchRecords().getRecordsList(), request.getOmitContent() ? 0 : Long.MAX_VALUE);
             case LIST_TOMBSTONES_BEFORE_EPOCH ->
                 reply.addAllRecords(table.listTombstones(request.getListTombstonesBeforeEpoch(), MAX_TOMBSTONE_COUNT));
+            case LIST_LOST_VALUES_AFTER ->
+                reply.addAllRecords(table.listLostValues(request.getListLostValuesAfter(), MAX_PAGE_RECORD_COUNT));
             case LIST_PENDING_BLOBS_AFTER ->
                 reply.addAllRecords(table.listPendingBlobs(request.getListPendingBlobsAfter(), MAX_PAGE_RECORD_COUNT));
             case WRITE_BLOCKS -> {
@@ -60,6 +62,10 @@ final class ReplicaQueries {
             }
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a query");
         };
+    }
+
+    boolean hasLostValues() {
+        return !table.listLostValues(ByteString.EMPTY, 1).isEmpty();
     }
 
     DiskVersion readVersion() {

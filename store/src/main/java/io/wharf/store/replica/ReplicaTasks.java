@@ -28,13 +28,15 @@ public final class ReplicaTasks {
     private final TaskRunner runner;
     private final ShardRouter router;
     private final Replica replica;
+    private final NodeReplicas replicas;
     private final int nodeIndex;
 
-    ReplicaTasks(TaskRunner runner, ShardRouter router, Replica replica, int nodeIndex) {
+    ReplicaTasks(TaskRunner runner, ShardRouter router, Replica replica, NodeReplicas replicas) {
         this.runner = runner;
         this.router = router;
         this.replica = replica;
-        this.nodeIndex = nodeIndex;
+        this.replicas = replicas;
+        this.nodeIndex = replicas.getNodeIndex();
     }
 
     /** Starts the tasks of the replica's role. A departing replica has none. */
@@ -57,7 +59,16 @@ public final class ReplicaTasks {
                     this::getMonitorInterval);
             startTask(
                     "blobs",
-                    new BlobReconciler(shard, proposer, replica, nodeIndex)::reconcileBlobs,
+                    new BlobReconciler(shard, proposer, replica, replicas)::reconcileBlobs,
+                    this::getMonitorInterval);
+            ValueRepair valueRepair = new ValueRepair(shard, proposer, nodeIndex);
+            startTask(
+                    "values",
+                    () -> {
+                        if (replica.getQueries().hasLostValues()) {
+                            valueRepair.repairValues();
+                        }
+                    },
                     this::getMonitorInterval);
             startTask("repair", new RecordRepair(shard, proposer, nodeIndex)::repairRecords, settings::repairInterval);
             if (shard.getNodes().getFirst() == nodeIndex) {

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * affect them, and the parts of a split shard inherit its record.
  */
 final class WitnessTable {
-    private static final ByteString ROW_PREFIX = ByteString.copyFromUtf8("W");
+    static final ByteString ROW_PREFIX = ByteString.copyFromUtf8("W");
 
     private record SlotRange(int firstSlot, int slotCount) {
         boolean containsRange(SlotRange other) {

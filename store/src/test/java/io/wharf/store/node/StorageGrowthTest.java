@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Shards;
@@ -75,6 +76,7 @@ class StorageGrowthTest extends StorageClusterFixture {
     @Test
     void refusesUnsafeChanges() {
         StoreMembership membership = cluster.getMembership();
+        ShardMap originalMap = AWAIT.until(() -> membership.readLayout().getMap(), ShardMap::getClusterIdRequired);
         assertThatThrownBy(() -> membership.removeNode(0, false)).hasMessageContaining("fewer than 3 nodes");
         assertThatThrownBy(() -> membership.removeNode(7, true)).hasMessageContaining("no storage node has index 7");
         assertThatThrownBy(() -> membership.addNode(2, cluster.formatAddress(2)))
@@ -86,7 +88,7 @@ class StorageGrowthTest extends StorageClusterFixture {
         cluster.startNode(cluster.getConfig(3));
         assertThatThrownBy(() -> membership.addNode(3, cluster.formatAddress(3)))
                 .hasMessageContaining("formatted for another cluster");
-        assertThat(membership.readLayout().getVersion()).isEqualTo(ShardLayout.INITIAL_VERSION);
+        assertThat(membership.readLayout().getMap()).isEqualTo(originalMap);
     }
 
     @Test
@@ -97,15 +99,23 @@ class StorageGrowthTest extends StorageClusterFixture {
         for (int node = 0; node < 3; node++) {
             NodeDirectory.deleteTree(getNodePath(node));
             StorageNode.formatDirectory(cluster.getConfig(node));
+            // Each node runs alone at first, so that it has no cluster id when node 3 sends its map.
             cluster.startNode(cluster.getConfig(node));
+            int startedNode = node;
+            AWAIT.until(() -> cluster.getStatus(startedNode).getCounter("adopt_map") > 1);
+            cluster.stopNode(node);
         }
-        AWAIT.until(() ->
-                IntStream.range(0, 3).allMatch(node -> cluster.getStatus(node).getCounter("adopt_map") > 1));
+        IntStream.range(0, 3).forEach(node -> cluster.startNode(cluster.getConfig(node)));
 
         store = cluster.createClient(Duration.ofSeconds(30));
         putLogAndBlob("new");
         verifyObjects();
-        assertThat(cluster.getMembership().readLayout().getVersion()).isEqualTo(ShardLayout.INITIAL_VERSION);
+        StoreMembership membership = cluster.getMembership();
+        ShardMap map = AWAIT.until(() -> membership.readLayout().getMap(), ShardMap::getClusterIdRequired);
+        // One version draws the cluster id, and one requires it.
+        assertThat(map.getVersion()).isEqualTo(ShardLayout.INITIAL_VERSION + 2);
+        assertThat(map.getNodesList())
+                .isEqualTo(ShardLayout.createInitial(3).getMap().getNodesList());
     }
 
     @Test
@@ -130,7 +140,7 @@ class StorageGrowthTest extends StorageClusterFixture {
             cluster.startNode(cluster.getConfig(node));
         }
         IntStream.range(0, 3).forEach(cluster::awaitUp);
-        assertThat(getNodePath(0).resolve("IDENTITY")).hasContent("wharf storage format 3, node 0 of 3");
+        assertThat(getNodePath(0).resolve("IDENTITY")).hasContent("wharf storage format 4, node 0 of 3");
 
         // A move finds the records through the rebuilt buckets.
         cluster.addNode(3);

@@ -23,6 +23,7 @@ final class FaultInjector {
     private boolean isStopped;
     private boolean omitsLastWitness;
     private boolean hasMovingOutage;
+    private boolean hasPartialDiskFaults;
     private int diskFaultCount;
     private int restartsUnderExclusion;
 
@@ -45,6 +46,11 @@ final class FaultInjector {
 
     int getRestartsUnderExclusion() {
         return restartsUnderExclusion;
+    }
+
+    /** Adds corrupt, foreign and hung disks to the empty and old ones. */
+    void enablePartialDiskFaults() {
+        hasPartialDiskFaults = true;
     }
 
     /** Leaves the last witness out of the configuration until a restart of all nodes after {@code delayNanos}. */
@@ -130,9 +136,10 @@ final class FaultInjector {
         return true;
     }
 
-    /** Makes the node unavailable by a crash, a pause or a partition. Its disk stays intact. */
+    /** Makes the node unavailable by a crash, a pause, a hung disk or a partition. Its data stays intact. */
     void startOutage(int index, long durationNanos) {
-        switch (random.nextInt(3)) {
+        switch (random.nextInt(hasPartialDiskFaults ? 4 : 3)) {
+            case 3 -> nodes.get(index).stallDisk(loop.getTimeNanos() + durationNanos);
             case 0 -> restartNode(index, durationNanos);
             case 1 -> nodes.get(index).pauseNode(durationNanos);
             default -> isolateNode(index, nodes.size() + clients.size(), durationNanos);
@@ -190,7 +197,15 @@ final class FaultInjector {
     private void damageDisk(int index, long restartDelayNanos) {
         if (!isStopped && mayDamage(index)) {
             restartNode(index, restartDelayNanos);
-            nodes.get(index).damageDisk();
+            int faultKind = hasPartialDiskFaults ? random.nextInt(12) : 0;
+            if (faultKind > 7) {
+                nodes.get(index).corruptDisk();
+            } else if (faultKind == 7
+                    && nodes.stream().allMatch(node -> node.getMap().getClusterIdRequired())) {
+                nodes.get(index).insertForeignDisk();
+            } else {
+                nodes.get(index).damageDisk();
+            }
             damagedNode = nodes.get(index);
             diskFaultCount++;
         }

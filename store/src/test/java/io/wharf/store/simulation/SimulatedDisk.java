@@ -4,26 +4,52 @@ import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.replica.BlobStore;
+import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.RowStore;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /** A node's durable state in memory. Every blob of the simulation is a single chunk that is read whole. */
 final class SimulatedDisk implements RowStore, BlobStore {
     private final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Records.KEY_ORDER);
-    private final Map<ByteString, ByteString> blobs = new HashMap<>();
+    private final Map<ByteString, ByteString> blobs = new TreeMap<>(Records.KEY_ORDER);
+    private final NavigableSet<ByteString> unreadableKeys = new TreeSet<>(Records.KEY_ORDER);
     private boolean full;
 
-    SimulatedDisk copyDisk() {
+    SimulatedDisk copyBlobs() {
         SimulatedDisk copy = new SimulatedDisk();
-        copy.rows.putAll(rows);
         copy.blobs.putAll(blobs);
         return copy;
+    }
+
+    SimulatedDisk copyDisk() {
+        SimulatedDisk copy = copyBlobs();
+        copy.rows.putAll(rows);
+        copy.unreadableKeys.addAll(unreadableKeys);
+        return copy;
+    }
+
+    /** Makes about half of the rows with the letter {@code rowKind} fail their checksums. */
+    void corruptRows(char rowKind, Random random) {
+        rows.keySet().stream()
+                .filter(key -> key.byteAt(0) == rowKind && random.nextBoolean())
+                .forEach(unreadableKeys::add);
+    }
+
+    /** Removes all records but keeps the states and digests, as the loss of an older write-ahead log can. */
+    void removeRecordRows() {
+        rows.keySet().removeIf(key -> "BCLPRT".indexOf(key.byteAt(0)) >= 0);
+    }
+
+    void removeRandomBlobs(Random random) {
+        blobs.keySet().removeIf(_ -> random.nextInt(4) > 0);
     }
 
     void setFull(boolean full) {
@@ -39,13 +65,16 @@ final class SimulatedDisk implements RowStore, BlobStore {
 
     @Override
     public ByteString getRow(ByteString key) {
+        if (unreadableKeys.contains(key)) {
+            throw new CorruptRecordException("checksum mismatch", null);
+        }
         return rows.get(key);
     }
 
     @Override
     public void scanRows(ByteString prefix, ByteString firstKey, BiPredicate<ByteString, ByteString> visitor) {
         for (Map.Entry<ByteString, ByteString> row : rows.tailMap(firstKey).entrySet()) {
-            if (!row.getKey().startsWith(prefix) || !visitor.test(row.getKey(), row.getValue())) {
+            if (!row.getKey().startsWith(prefix) || !visitor.test(row.getKey(), getRow(row.getKey()))) {
                 return;
             }
         }

@@ -1,17 +1,23 @@
 package io.wharf.store.simulation;
 
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.proto.Value;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Witnesses;
+import io.wharf.store.replica.CorruptRecordException;
+import io.wharf.store.replica.DiskWatchdog;
 import io.wharf.store.replica.NodeReplicas;
 import io.wharf.store.replica.NodeRows;
 import io.wharf.store.replica.NodeTasks;
 import io.wharf.store.replica.ReplicaTasks.Settings;
 import io.wharf.store.replica.RequestRules;
+import io.wharf.store.replica.RowSalvage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +31,12 @@ final class SimulatedNode {
     private static final Settings SETTINGS =
             new Settings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofMillis(500), false);
     private static final long MAX_SYNC_NANOS = 3_000_000;
+    private static final String ROW_KINDS = "BCDLMPRSTW";
 
     private record QueuedWrite(Request request, Consumer<Reply> replyConsumer) {}
 
     private final List<Integer> seedNodes;
+    private final ShardLayout initialLayout;
     private final int nodeIndex;
     private final Random random;
     private final PlantedBug bug;
@@ -39,6 +47,8 @@ final class SimulatedNode {
     private SimulatedProcess process;
     private NodeReplicas replicas;
     private NodeTasks tasks;
+    private DiskWatchdog watchdog;
+    private long stallEndNanos;
     private ShardMap map = ShardMap.getDefaultInstance();
 
     /** A node that is not in {@code initialLayout} begins with an empty disk. */
@@ -47,6 +57,7 @@ final class SimulatedNode {
                         initialLayout.listNodes(MapNode.State.ACTIVE).stream(),
                         IntStream.range(0, witnessCount).mapToObj(Witnesses::getNodeIndex))
                 .toList();
+        this.initialLayout = initialLayout;
         this.nodeIndex = nodeIndex;
         this.random = random;
         this.bug = bug;
@@ -58,6 +69,7 @@ final class SimulatedNode {
 
     void startNode(SimulatedProcess newProcess, boolean omitsLastWitness) {
         process = newProcess;
+        watchdog = new DiskWatchdog(process);
         replicas = new NodeReplicas(nodeIndex, disk, disk, random.nextLong());
         tasks = new NodeTasks(
                 process,
@@ -99,6 +111,62 @@ final class SimulatedNode {
         disk = random.nextInt(5) == 0
                 ? new SimulatedDisk()
                 : snapshots.getLast().copyDisk();
+    }
+
+    /** Crashes the node and makes some of its rows or blobs unreadable or absent. */
+    void corruptDisk() {
+        crashNode();
+        switch (random.nextInt(8)) {
+            case 0, 1 -> disk.removeRandomBlobs(random);
+            case 2 -> disk.removeRecordRows();
+            case 3, 4 -> disk.corruptRows('C', random);
+            case 5, 6 -> disk.corruptRows('R', random);
+            default ->
+                random.ints(2, 0, ROW_KINDS.length()).forEach(kind -> disk.corruptRows(ROW_KINDS.charAt(kind), random));
+        }
+        salvageDisk();
+    }
+
+    /** A real node does this when a read fails, and then restarts. */
+    void salvageDisk() {
+        try {
+            NodeRows.verifyRows(disk);
+            new NodeReplicas(nodeIndex, disk, disk, 0).getVerifier().verifyObjects(_ -> {});
+        } catch (CorruptRecordException corruption) {
+            SimulatedDisk target = disk.copyBlobs();
+            try {
+                RowSalvage.copyRows(disk, target);
+                disk = target;
+            } catch (CorruptRecordException e) {
+                disk = disk.copyBlobs();
+            }
+        }
+    }
+
+    /** Crashes the node and gives it the disk of a cluster without an id, whose ballots exceed all of this cluster's. */
+    void insertForeignDisk() {
+        crashNode();
+        disk = new SimulatedDisk();
+        NodeRows.formatRows(initialLayout, nodeIndex, disk);
+        NodeReplicas foreignReplicas = new NodeReplicas(nodeIndex, disk, disk, 0);
+        Ballot ballot = Ballot.newBuilder().setEpoch(1_000_000).build();
+        for (int index = 0; index < 20; index++) {
+            ByteString key = ByteString.copyFromUtf8("object-" + index);
+            Request.Builder request = Request.newBuilder()
+                    .setShard(initialLayout.getShard(key).getFirstSlot())
+                    .setShardVersion(ShardLayout.INITIAL_VERSION);
+            request.getInstallRecordsBuilder()
+                    .addRecordsBuilder()
+                    .setKey(key)
+                    .setBallot(ballot)
+                    .setValue(Value.newBuilder().setWriteId(ballot).setDeleted(true));
+            foreignReplicas.processWrites(List.of(request.build()));
+        }
+    }
+
+    /** Delays every sync, while queries are answered. */
+    void stallDisk(long endNanos) {
+        stallEndNanos = endNanos;
     }
 
     void restoreLastSnapshot() {
@@ -143,9 +211,16 @@ final class SimulatedNode {
     void receiveRequest(Request request, Consumer<Reply> replyConsumer) {
         if (!isRunning()) {
             replyConsumer.accept(Reply.getDefaultInstance());
+        } else if (watchdog.refusesRequest(request)) {
+            process.scheduleAction(0, () -> replyConsumer.accept(replicas.createFailureReply(Reply.Code.DISK_STALLED)));
         } else if (RequestRules.isWrite(request)) {
             if (queuedWrites.isEmpty()) {
-                process.scheduleAction(random.nextLong(MAX_SYNC_NANOS), this::syncWrites);
+                Runnable finishOperation = watchdog.startWrite();
+                process.scheduleAction(
+                        Math.max(random.nextLong(MAX_SYNC_NANOS), stallEndNanos - process.getTimeNanos()), () -> {
+                            syncWrites();
+                            finishOperation.run();
+                        });
             }
             queuedWrites.add(new QueuedWrite(request, replyConsumer));
         } else {

@@ -91,6 +91,9 @@ final class StoreSimulation {
         spareNodeCount = changesNodes ? 1 + random.nextInt(3) : 0;
         network = new SimulatedNetwork(loop, random, nodes, bug);
         faults = new FaultInjector(loop, random, network, nodes, clientProcesses);
+        if (bug == PlantedBug.NONE) {
+            faults.enablePartialDiskFaults();
+        }
         int witnessCount = bug == PlantedBug.NONE ? (1 + random.nextInt(4)) / 2 : bug.needsWitness() ? 1 : 0;
         IntStream.concat(
                         IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount),

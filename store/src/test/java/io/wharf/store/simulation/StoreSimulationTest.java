@@ -21,16 +21,18 @@ class StoreSimulationTest {
 
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
-            PlantedBug.NO_ATTESTATION,
-            76L,
-            PlantedBug.NO_EXCLUSION_RECORD,
-            114L,
+            PlantedBug.NO_FENCE,
+            1171L,
             PlantedBug.NO_EXCLUSION_CHECK,
-            27L,
+            1986L,
             PlantedBug.NO_FINAL_COPY,
-            31L,
+            42L,
             PlantedBug.NO_VERSION_CHECK,
-            9L);
+            9L,
+            PlantedBug.NO_ATTESTATION,
+            68L,
+            PlantedBug.NO_EXCLUSION_RECORD,
+            5L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
     private static Summary runSeed(long seed, PlantedBug bug) {

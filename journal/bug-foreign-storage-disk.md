@@ -1,0 +1,17 @@
+# A disk of another cluster replaced the catalog
+
+**Found by** a model-run tester of storage.
+
+**Symptom.** Without witnesses, node 0 started on node 0's disk of an earlier cluster. Its higher ballots won, and all databases disappeared.
+
+**Cause.** The cluster id was drawn at the first change of the shard map, which never came without a witness or an added node. The id 0 matched any cluster.
+
+**Fix.** The nodes draw the id at their first start, before any is `up`. A second map version records that all have stored it. A disk without an id then counts as provably old. A new process does not take its first map from a single node that has been in no quorum, or it would join the foreign disk's cluster.
+
+**Failed attempts.** Formatting cannot draw the id, because nodes are formatted apart. In the first version, a node without an id still accepted maps that peers sent. One of 1,500 simulation seeds lost a write after a foreign disk, probably through a delayed map that did not yet require the id. Such a node now adopts only a map that it has requested.
+
+**Limits.** A disk without an id is not recognised if it is inserted before the first start of this release. Copies of one cluster's directories share its id.
+
+**Cost.** Two writes of the map at the first start.
+
+**Tests.** `ForeignDiskTest`. The simulation inserts foreign disks without an id.

@@ -1,0 +1,103 @@
+package io.wharf.store.replica;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.store.proto.KeyRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Copies what is readable of corrupt rows to an empty store. A record whose value is unreadable keeps its ballot, which both
+ * its own row and its bucket hold, so the replica forgets no vote. {@link ValueRepair} then fetches the value.
+ */
+public final class RowSalvage {
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private final RowStore target;
+    private final Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
+    private int batchBytes;
+    private int lostValueCount;
+
+    private RowSalvage(RowStore target) {
+        this.target = target;
+    }
+
+    /**
+     * Returns the number of lost values.
+     *
+     * @throws CorruptRecordException if a state or an accepted ballot is unknown, so that {@code target} must not be used
+     */
+    @CanIgnoreReturnValue
+    public static int copyRows(RowStore source, RowStore target) {
+        RowSalvage salvage = new RowSalvage(target);
+        NodeRows.readMap(source).ifPresent(map -> {
+            List<RecordTable> sourceTables = NodeRows.openPartitions(map, source, Map.of());
+            List<RecordTable> targetTables = NodeRows.openPartitions(map, target, salvage.batch);
+            for (int partition = 0; partition < sourceTables.size(); partition++) {
+                salvage.copyPartition(sourceTables.get(partition), targetTables.get(partition));
+            }
+            NodeRows.putMap(map, salvage.batch);
+        });
+        for (ByteString prefix : List.of(NodeRows.STATE_ROW_PREFIX, WitnessTable.ROW_PREFIX)) {
+            source.scanRows(prefix, prefix, (rowKey, row) -> {
+                salvage.batch.put(rowKey, Optional.of(row));
+                return true;
+            });
+        }
+        salvage.writeBatch();
+        return salvage.lostValueCount;
+    }
+
+    private void copyPartition(RecordTable sourceTable, RecordTable targetTable) {
+        try {
+            sourceTable.scanRecords(ByteString.EMPTY, ByteString.EMPTY, record -> {
+                copyRecord(sourceTable, targetTable, record);
+                return true;
+            });
+        } catch (CorruptRecordException e) {
+            sourceTable.scanBuckets(record -> {
+                if (!targetTable.getRecord(record.getKey()).hasBallot()) {
+                    copyRecord(sourceTable, targetTable, record);
+                }
+            });
+        }
+        writeBatch();
+        if (tryRead(sourceTable::getDigests)
+                .filter(digests -> !digests.equals(targetTable.getDigests()))
+                .isPresent()) {
+            throw new CorruptRecordException("the digests show that writes of records are missing", null);
+        }
+    }
+
+    private void copyRecord(RecordTable sourceTable, RecordTable targetTable, KeyRecord vote) {
+        KeyRecord record = tryRead(() -> sourceTable.getRecordWithContent(vote.getKey(), Long.MAX_VALUE))
+                .filter(stored -> stored.getBallot().equals(vote.getBallot()))
+                .orElseGet(() -> KeyRecord.newBuilder()
+                        .setKey(vote.getKey())
+                        .setBallot(vote.getBallot())
+                        .setValueLost(true)
+                        .build());
+        targetTable.replaceRecord(KeyRecord.getDefaultInstance(), record);
+        lostValueCount += record.getValueLost() ? 1 : 0;
+        batchBytes += record.getSerializedSize();
+        if (batchBytes >= MAX_BATCH_BYTES) {
+            writeBatch();
+        }
+    }
+
+    private void writeBatch() {
+        NodeRows.writeBatch(target, batch);
+        batchBytes = 0;
+    }
+
+    private static <T> Optional<T> tryRead(Supplier<T> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (CorruptRecordException e) {
+            return Optional.empty();
+        }
+    }
+}
