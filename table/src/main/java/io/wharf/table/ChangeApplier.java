@@ -3,6 +3,7 @@ package io.wharf.table;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.DefinitionMigration;
 import io.wharf.table.encoding.EncodedVector;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
@@ -42,6 +43,7 @@ final class ChangeApplier {
         return changes.getSchemaChangesCount() == 0
                 ? state
                 : state.applySchemaChanges(changes.getSchemaChangesList().stream()
+                        .map(change -> DefinitionMigration.migrateChange(change, changes.getFormatVersion()))
                         .map(DefinitionEncoding::decodeChange)
                         .toList());
     }

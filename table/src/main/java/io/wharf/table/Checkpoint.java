@@ -9,6 +9,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.encoding.AccessEncoding;
 import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.DefinitionMigration;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
@@ -85,7 +86,8 @@ public final class Checkpoint {
         }
 
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
-            RelationDefinition definition = DefinitionEncoding.decodeRelation(relation.getDefinition());
+            RelationDefinition definition = DefinitionEncoding.decodeRelation(
+                    DefinitionMigration.migrateRelation(relation.getDefinition(), root.getFormatVersion()));
             catalog = catalog.addRelation(definition, relation.getDefinitionVersion());
             if (definition instanceof TableDefinition table) {
                 state = state.withTable(readTable(storage, table, relation));

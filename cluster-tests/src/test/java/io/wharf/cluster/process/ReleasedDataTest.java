@@ -65,27 +65,27 @@ class ReleasedDataTest {
         }
     }
 
-    private static void unpackFixture(String commitId, Path outputDirectory) {
+    static void unpackFixture(String commitId, Path outputDirectory) {
         Path archive = FIXTURE_DIRECTORY.resolve(commitId + ".tar.gz");
         Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", outputDirectory.toString()), Map.of(), "")
                 .getCheckedOutput();
     }
 
-    private static String runScript(TestCluster cluster, String databaseName, String fileName) throws IOException {
+    static String runScript(TestCluster cluster, String databaseName, String fileName) throws IOException {
         return cluster.runPsql(
                 NODE_ID,
                 "\\set QUIET on\n\\connect " + databaseName + "\n"
                         + Files.readString(FIXTURE_DIRECTORY.resolve(fileName)));
     }
 
-    private static List<String> readAllRows(TestCluster cluster, String databaseName) throws IOException {
+    static List<String> readAllRows(TestCluster cluster, String databaseName) throws IOException {
         String queries = Files.readString(FIXTURE_DIRECTORY.resolve("read.sql"));
         String script = "\\set QUIET on\n\\connect %s\n%s SET enable_local_executor = off; %s"
                 .formatted(databaseName, queries, queries);
         return cluster.runPsql(NODE_ID, script).lines().toList();
     }
 
-    private static void checkRows(TestCluster cluster, List<String> actualRows) throws IOException {
+    static void checkRows(TestCluster cluster, List<String> actualRows) throws IOException {
         List<String> expectedRows = readAllRows(cluster, "expected");
         for (int index = 0; index < Math.min(actualRows.size(), expectedRows.size()); index++) {
             assertThat(actualRows.get(index)).as("output line %d", index + 1).isEqualTo(expectedRows.get(index));

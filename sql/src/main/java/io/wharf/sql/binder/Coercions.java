@@ -218,7 +218,7 @@ final class Coercions {
             typed = context.getParameters().inferType(parameter.index(), baseType);
         } else if (((Expression.Constant) expression).value() instanceof String text) {
             try {
-                Object value = TextFormat.parseValue(text, baseType, context.getLiteralTimeZone());
+                Object value = LegacySpellings.parseLiteral(context, text, baseType);
                 context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
                 if (castContext != CastContext.EXPLICIT) {
                     context.recordLiteralType(expression, baseType);

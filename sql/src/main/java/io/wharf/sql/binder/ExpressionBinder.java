@@ -170,8 +170,9 @@ final class ExpressionBinder {
             }
             case ExpressionSyntax.ColumnReference column ->
                 referenceField(scope.resolveColumn(column.name()), column.offset());
-            case ExpressionSyntax.Operator operator -> bindOperator(operator);
-            case ExpressionSyntax.FunctionCall call -> new CallBinder(this).bindCall(call);
+            case ExpressionSyntax.Operator operator -> bindOperator(LegacySpellings.convertOperator(context, operator));
+            case ExpressionSyntax.FunctionCall call ->
+                new CallBinder(this).bindCall(LegacySpellings.convertCall(context, call));
             case ExpressionSyntax.Logical logical -> bindLogical(logical);
             case ExpressionSyntax.Negation negation -> new Expression.Not(bindCondition(negation.operand(), "NOT"));
             case ExpressionSyntax.NullTest test -> bindNullTest(test);

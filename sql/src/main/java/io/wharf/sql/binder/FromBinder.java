@@ -165,7 +165,8 @@ final class FromBinder {
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;
         if (FunctionCatalog.isTableFunction(name)) {
-            List<Expression> arguments = binder.bindAll(table.call().arguments());
+            List<Expression> arguments = binder.bindAll(
+                    LegacySpellings.convertCall(context, table.call()).arguments());
             if (name.equals("unnest") && arguments.size() > 1) {
                 plan = unnestArrays(arguments, table.withOrdinality());
                 names.addAll(Collections.nCopies(arguments.size() - 1, name));

@@ -28,6 +28,11 @@ final class ZonedLiterals {
         isRecording = true;
     }
 
+    /** Returns whether a new definition is being bound. */
+    boolean isRecording() {
+        return isRecording;
+    }
+
     void recordLiteral(int offset, Object value, SqlType type) {
         if (isRecording && Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ) {
             textsByOffset.put(offset, TextFormat.formatValue(value, type, timeZone));
