@@ -37,6 +37,7 @@ public final class MaintenanceService implements AutoCloseable {
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(100);
     private static final Duration SEAL_INTERVAL = Duration.ofMillis(500);
     private static final Duration FAILURE_EXCHANGE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration CACHE_CLEANUP_INTERVAL = Duration.ofMinutes(5);
     private static final Duration VERSION_READ_INTERVAL = Duration.ofSeconds(1);
     private static final long MIN_COLLECTION_INTERVAL_SECONDS = 1;
     private static final long MAX_COLLECTION_INTERVAL_SECONDS = 10;
@@ -48,7 +49,7 @@ public final class MaintenanceService implements AutoCloseable {
     private final GarbageCollector garbageCollector;
     private final Supplier<Map<String, Long>> latestVersions;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            4, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
+            5, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
 
     // Guarded by this.
     private FailingNodes failingNodes = FailingNodes.EMPTY;
@@ -75,6 +76,10 @@ public final class MaintenanceService implements AutoCloseable {
         service.repeatTask("compaction", service::scheduleCompaction, COMPACTION_INTERVAL);
         service.repeatTask("sealing", () -> OwnedTailSealer.sealLargestTails(commitService), SEAL_INTERVAL);
         service.repeatTask("failure exchange", service::exchangeFailures, FAILURE_EXCHANGE_INTERVAL);
+        service.repeatTask(
+                "cache cleanup",
+                commitService.getEnvironment().tableStorage()::evictDeletedObjects,
+                CACHE_CLEANUP_INTERVAL);
         long collectionSeconds =
                 Math.clamp(retention.toSeconds(), MIN_COLLECTION_INTERVAL_SECONDS, MAX_COLLECTION_INTERVAL_SECONDS);
         service.repeatTask("garbage collection", service::collectGarbage, Duration.ofSeconds(collectionSeconds));

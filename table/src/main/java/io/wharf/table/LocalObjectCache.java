@@ -198,10 +198,14 @@ final class LocalObjectCache {
 
     /** Evicts the object, unless it is pinned or is a mapped key index. */
     void evictObject(String key) {
+        evictObject(key, false);
+    }
+
+    void evictObject(String key, boolean evictsIndex) {
         Entry entry;
         synchronized (this) {
             entry = entries.get(key);
-            if (entry == null || entry.pinCount > 0 || entry.isIndex) {
+            if (entry == null || entry.pinCount > 0 || (entry.isIndex && !evictsIndex)) {
                 return;
             }
             evictionQueue.removeLastOccurrence(entry);
@@ -216,6 +220,14 @@ final class LocalObjectCache {
         if (entry != null) {
             entry.verifiedFile = null;
         }
+    }
+
+    /** Returns the keys of the objects that are not pinned, and so are not being uploaded. */
+    synchronized List<String> listKeys() {
+        return entries.values().stream()
+                .filter(entry -> entry.pinCount == 0)
+                .map(entry -> entry.key)
+                .toList();
     }
 
     synchronized boolean isLoaded(String key) {

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -12,13 +14,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /** Uploads and downloads with checksums. An absent object is error 72000, and an unavailable store is 57P03. */
 final class ObjectTransfers {
     private static final int READ_BUFFER_BYTES = 1 << 18;
+    private static final int LISTED_KEY_COUNT = 1000;
 
     private final ObjectStore store;
 
@@ -75,6 +82,25 @@ final class ObjectTransfers {
         return contents.stream()
                 .map(content -> content.asReadOnlyByteBuffer().slice())
                 .toList();
+    }
+
+    /** Returns those of {@code keys} that the store does not have. One listed page decides at least one key, and usually many. */
+    List<String> listAbsentKeys(NavigableSet<String> keys) {
+        List<String> absentKeys = new ArrayList<>();
+        String lastKey = "";
+        for (String key = keys.higher(lastKey); key != null; key = keys.higher(lastKey)) {
+            String prefix = key.substring(0, key.lastIndexOf('/') + 1);
+            ObjectStore.ObjectPage page = store.listObjects(
+                    prefix, Comparators.max(lastKey, key.substring(0, key.length() - 1)), LISTED_KEY_COUNT);
+            lastKey = !page.truncated()
+                    ? prefix + Character.MAX_VALUE
+                    : page.objects().getLast().key();
+            Set<String> listedKeys =
+                    page.objects().stream().map(ObjectStore.ObjectSummary::key).collect(Collectors.toSet());
+            absentKeys.addAll(
+                    Sets.difference(keys.subSet(Comparators.min(key, lastKey), true, lastKey, true), listedKeys));
+        }
+        return absentKeys;
     }
 
     static boolean isCopy(ObjectReference object, Path path) {

@@ -16,9 +16,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -117,6 +119,17 @@ public final class TableStorage implements AutoCloseable {
     /** Returns the size of the cached files and key indexes. */
     public long getCacheSizeBytes() {
         return objectCache.getSizeBytes();
+    }
+
+    /** Evicts the cached files of the objects that storage no longer has, so that erased values leave this node's disk. */
+    public void evictDeletedObjects() {
+        // A key index or Bloom filter that was derived from an object has the object's key and a suffix.
+        TreeMap<String, List<String>> cacheKeysByObject = objectCache.listKeys().stream()
+                .collect(Collectors.groupingBy(
+                        key -> key.replaceFirst("(?s)[#\\[].*", ""), TreeMap::new, Collectors.toList()));
+        for (String objectKey : transfers.listAbsentKeys(cacheKeysByObject.navigableKeySet())) {
+            cacheKeysByObject.getOrDefault(objectKey, List.of()).forEach(key -> objectCache.evictObject(key, true));
+        }
     }
 
     /** Returns whether the cache's disk accepts a file of the size of a typical flush. */

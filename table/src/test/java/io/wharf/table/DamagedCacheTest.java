@@ -97,6 +97,22 @@ class DamagedCacheTest {
         assertThat(database.head.getTable(TABLE_ID).findKeys(keys)).isEqualTo(expectedAddresses);
     }
 
+    @Test
+    void evictsTheObjectsThatStorageNoLongerHas() throws IOException {
+        StoredFile deleted = loadFile(5000);
+        var _ = deleted.loadKeyIndex();
+        database.commitRows(LongStream.range(-100, 0));
+        assertThat(MoreFiles.listFiles(objectDirectory)).hasSize(4);
+        database.store.deleteObject(deleted.getObjectKey());
+        database.store.deleteObject(
+                deleted.getDescriptor().getKeyIndex().getObject().getKey());
+
+        database.storage.evictDeletedObjects();
+
+        assertThat(MoreFiles.listFiles(objectDirectory)).hasSize(2);
+        assertThat(deleted.isCached()).isFalse();
+    }
+
     private StoredFile loadFile(int rowCount) {
         Random random = new Random(1);
         LongStream.range(0, rowCount).forEach(key -> expectedRows.add(List.of(key * key, random.nextLong())));

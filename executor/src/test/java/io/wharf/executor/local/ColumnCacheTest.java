@@ -2,6 +2,7 @@ package io.wharf.executor.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -24,6 +25,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,6 +75,21 @@ class ColumnCacheTest {
             assertThat(fallbackCount).hasValue(0);
             assertSameRows(local, "SELECT sum(price) FROM facts WHERE customer = 7");
             assertThat(fallbackCount).hasValue(1);
+        }
+    }
+
+    @Test
+    void rebuildsColumnsWhoseFilesWereOverwritten() throws IOException, InterruptedException {
+        String query = "SELECT sum(price) FROM facts WHERE id BETWEEN 0 AND 999";
+        try (LocalExecutor local = openExecutor(1 << 30, Duration.ZERO)) {
+            assertSameRows(local, query);
+            assertThat(measureColumnFiles()).isPositive();
+            // A file is checked at most once a second.
+            Thread.sleep(1100);
+            for (Path path : MoreFiles.listFiles(directory.resolve("columns"))) {
+                Files.write(path, new byte[(int) Files.size(path)], StandardOpenOption.WRITE);
+            }
+            assertSameRows(local, query);
         }
     }
 

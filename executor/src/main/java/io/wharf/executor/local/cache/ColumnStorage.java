@@ -5,6 +5,7 @@ import io.wharf.common.WriteBack;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFile;
+import io.wharf.table.FileVersion;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -14,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -105,9 +108,10 @@ final class ColumnStorage {
     final class Allocation implements BufferStore {
         private final boolean prefersHeap;
         private final AllocationOwner owner;
+        private volatile long checkedSeconds;
 
         // Guarded by this.
-        private final List<Path> paths = new ArrayList<>();
+        private final Map<Path, FileVersion> versionsByPath = new HashMap<>();
         private @Nullable Arena arena;
         private long ownHeapBytes;
         private long ownDiskBytes;
@@ -151,6 +155,20 @@ final class ColumnStorage {
             }
         }
 
+        /** Returns whether one of the mapped files was changed or deleted. It checks them once for each {@code clockSeconds}. */
+        boolean isDamaged(long clockSeconds) {
+            if (clockSeconds <= checkedSeconds) {
+                return false;
+            }
+            synchronized (this) {
+                boolean isIntact = closed
+                        || versionsByPath.entrySet().stream()
+                                .allMatch(file -> file.getValue().matchesFile(file.getKey()));
+                checkedSeconds = isIntact ? clockSeconds : 0;
+                return !isIntact;
+            }
+        }
+
         private synchronized boolean isClosed() {
             return closed;
         }
@@ -177,7 +195,7 @@ final class ColumnStorage {
                 unmapCount.incrementAndGet();
                 arena.close();
             }
-            paths.forEach(ColumnStorage::deleteFile);
+            versionsByPath.keySet().forEach(ColumnStorage::deleteFile);
         }
 
         /** It writes through the channel, since a full disk would be a fatal signal in a write through the mapping. */
@@ -202,7 +220,7 @@ final class ColumnStorage {
             }
             arena = arena == null ? Arena.ofShared() : arena;
             MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            paths.add(path);
+            versionsByPath.put(path, FileVersion.readVersion(path));
             ownDiskBytes += chargedBytes;
             return mapping;
         }

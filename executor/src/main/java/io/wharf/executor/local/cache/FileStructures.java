@@ -138,6 +138,10 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         boolean isLoaded = true;
         for (ColumnUse use : demand.uses()) {
             FileColumn column = getColumn(use.column());
+            if (column.getAllocation().isDamaged(demand.clockSeconds())) {
+                evictColumn(column);
+                column = getColumn(use.column());
+            }
             column.recordUse(demand.clockSeconds(), demand.isScan());
             isLoaded &= column.getLazyStructure(use).isBuilt();
         }
