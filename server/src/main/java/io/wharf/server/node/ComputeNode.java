@@ -125,7 +125,7 @@ public record ComputeNode(
             initializeCluster(catalog, commits, PrivateFiles.readOrCreateSecret(adminPasswordFile));
         }
 
-        runtime.addService(MaintenanceService.start(
+        MaintenanceService maintenance = runtime.addService(MaintenanceService.start(
                 commits, Duration.ofSeconds(configuration.compute().retentionSeconds())));
 
         Engine engine = runtime.addService(new Engine(
@@ -147,7 +147,9 @@ public record ComputeNode(
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
-        runtime.markStarted(() -> store.isAvailable() ? NodeState.UP : NodeState.UNAVAILABLE);
+        runtime.markStarted(() -> !store.isAvailable()
+                ? NodeState.UNAVAILABLE
+                : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
     }
 
