@@ -3,6 +3,7 @@ package io.wharf.cluster.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
@@ -116,6 +117,33 @@ class LoadExactnessTest {
         assertThat(cluster.runPsql("etl-0", "TABLE target")).isEqualTo("2024-01-01 14:00:00\n");
     }
 
+    @Test
+    void refusesPartitionOfDeltaTable() throws Exception {
+        Files.createDirectories(directory.resolve("delta/_delta_log"));
+        Path partition = Files.createDirectories(directory.resolve("delta/year=2024/region=east"));
+        Files.write(partition.resolve("0.parquet"), encodeRow(true, List.of("a"), List.of("superseded")));
+        assertRefused(loadPath("a text", partition), "Delta Lake");
+    }
+
+    @Test
+    void verifiesPageChecksums() throws Exception {
+        byte[] content = Resources.toByteArray(Resources.getResource("load/page-checksums.parquet"));
+        assertThat(loadFile("a bigint", content).getCheckedOutput()).contains("Loaded 100 rows");
+        content[400] ^= 1;
+        assertRefused(loadFile("a bigint", content), "checksum");
+    }
+
+    @Test
+    void exportRunsNoScript() throws Exception {
+        loadFile("a int", "a\n1".getBytes(UTF_8)).getCheckedOutput();
+        Programs.Result result = cluster.tryWharf(
+                "export",
+                "--query=COMMIT; DELETE FROM target; COMMIT; SELECT 1",
+                directory.resolve("script.parquet").toString());
+        assertThat(cluster.queryLong("etl-0", "SELECT count(*) FROM target")).isOne();
+        assertThat(result.errors()).contains("one statement");
+    }
+
     private static void assertRefused(Programs.Result result, String expectedCause) throws Exception {
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.errors()).contains(expectedCause);
@@ -123,8 +151,12 @@ class LoadExactnessTest {
     }
 
     private static Programs.Result loadFile(String columns, byte[] content, String... options) throws Exception {
+        return loadPath(columns, Files.write(directory.resolve("input"), content), options);
+    }
+
+    private static Programs.Result loadPath(String columns, Path file, String... options) throws Exception {
         cluster.executeSql("etl-0", "DROP TABLE IF EXISTS target; CREATE TABLE target (" + columns + ")");
-        Path file = Files.write(directory.resolve("input"), content);
+
         return cluster.tryWharf(Stream.concat(Stream.of("load", "--table=target", file.toString()), Stream.of(options))
                 .toArray(String[]::new));
     }

@@ -9,6 +9,7 @@ import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.server.ParquetScans;
 import io.wharf.server.ResultSets;
 import io.wharf.server.UsageException;
+import io.wharf.sql.parser.Parser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -31,6 +32,11 @@ public final class ParquetExporter {
     /** Returns the row count. */
     public static long exportQuery(Connection connection, String query, OutputFile output)
             throws IOException, SQLException {
+        // A COMMIT in a script would end the read-only transaction.
+        int statementCount = Parser.parseStatements(query).size();
+        if (statementCount > 1) {
+            throw new UsageException("--query must be one statement, but has " + statementCount);
+        }
         connection.setAutoCommit(false);
         connection.setReadOnly(true);
         try (Statement statement = connection.createStatement()) {

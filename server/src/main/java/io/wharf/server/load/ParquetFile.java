@@ -39,6 +39,7 @@ final class ParquetFile implements InputFile {
             throw new UsageException("Parquet needs random access, so it cannot be read from a pipe");
         }
         ParquetFooter footer = new ParquetFooter(path);
+        PageChecksums.verifyChunks(path, footer.listColumnChunks());
         Map<Integer, ResultColumn> columnsByIndex = table.matchColumns(footer.getColumnNames());
         columns = List.copyOf(columnsByIndex.values());
         Path file = path.toRealPath();

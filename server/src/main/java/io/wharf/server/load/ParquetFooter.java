@@ -109,6 +109,14 @@ final class ParquetFooter {
                 .map(numpyType -> new FastparquetColumn(element, numpyType, metadata.getCreated_by()));
     }
 
+    List<ColumnMetaData> listColumnChunks() {
+        return metadata.getRow_groups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .filter(ColumnChunk::isSetMeta_data)
+                .map(ColumnChunk::getMeta_data)
+                .toList();
+    }
+
     List<String> getColumnNames() {
         return columnNames;
     }

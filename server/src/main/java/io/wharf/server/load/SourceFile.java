@@ -29,6 +29,7 @@ public record SourceFile(Path path, int directoryDepth) {
         if (!Files.isDirectory(argument)) {
             return List.of(new SourceFile(argument, 0));
         }
+        rejectEnclosingTable(argument);
         List<SourceFile> files = listFiles(argument, 0);
         if (files.isEmpty()) {
             throw new UsageException(argument + ": the directory contains no data file");
@@ -44,18 +45,41 @@ public record SourceFile(Path path, int directoryDepth) {
         return names;
     }
 
-    private static List<SourceFile> listFiles(Path directory, int depth) throws IOException {
-        List<Path> entries;
-        try (Stream<Path> listing = Files.list(directory)) {
-            entries = listing.sorted().toList();
+    /** Throws if {@code directory} is a partition, or the data directory, of a table that has a log. */
+    private static void rejectEnclosingTable(Path directory) throws IOException {
+        Path parent = directory.toRealPath().getParent();
+        String name = String.valueOf(directory.toRealPath().getFileName());
+        if (parent == null) {
+            return;
         }
+        Stream.of("_delta_log", ".hoodie")
+                .map(parent::resolve)
+                .filter(Files::exists)
+                .forEach(SourceFile::rejectTableLog);
+        if (name.equals("data") && Files.isDirectory(parent.resolve("metadata"))) {
+            listEntries(parent.resolve("metadata")).forEach(SourceFile::rejectTableLog);
+        }
+        rejectEnclosingTable(parent);
+    }
+
+    private static void rejectTableLog(Path entry) {
+        if (TABLE_LOG_NAME.matcher(entry.getFileName().toString()).matches()) {
+            throw new UsageException(entry + " belongs to a Delta Lake, Hudi or Iceberg table, whose data files"
+                    + " include deleted rows; export the table to Parquet files first");
+        }
+    }
+
+    private static List<Path> listEntries(Path directory) throws IOException {
+        try (Stream<Path> listing = Files.list(directory)) {
+            return listing.sorted().toList();
+        }
+    }
+
+    private static List<SourceFile> listFiles(Path directory, int depth) throws IOException {
         List<SourceFile> files = new ArrayList<>();
-        for (Path entry : entries) {
+        for (Path entry : listEntries(directory)) {
             String name = entry.getFileName().toString();
-            if (TABLE_LOG_NAME.matcher(name).matches()) {
-                throw new UsageException(entry + " belongs to a Delta Lake, Hudi or Iceberg table, whose data files"
-                        + " include deleted rows; export the table to Parquet files first");
-            }
+            rejectTableLog(entry);
             if (IGNORED_NAME.matcher(name).matches()) {
                 continue;
             }
