@@ -16,7 +16,8 @@ public final class PinnedSnapshot implements AutoCloseable {
 
     PinnedSnapshot(Replica replica) {
         this.head = replica.pinHead();
-        this.release = () -> replica.releaseSnapshot(head.getVersion());
+        long version = head.getVersion();
+        this.release = () -> replica.releaseSnapshot(version);
     }
 
     /** Pins {@code head}, which is a past version. */
@@ -31,6 +32,12 @@ public final class PinnedSnapshot implements AutoCloseable {
 
     public LogHead getHead() {
         return head;
+    }
+
+    /** Passes the open pin to the caller, who runs the result once instead of {@link #close}. The result does not reference the state. */
+    public Runnable detachPin() {
+        closed.set(true);
+        return release;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.PeerInterceptor;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
@@ -50,6 +51,7 @@ final class TestCluster implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
 
     private volatile boolean storageAvailable = true;
+    private volatile boolean pushesEnabled = true;
     private final ObjectStore store = Reflection.newProxy(ObjectStore.class, new InvocationHandler() {
         private final ObjectStore delegate = new InMemoryObjectStore();
 
@@ -89,6 +91,11 @@ final class TestCluster implements AutoCloseable {
 
     Database openDatabase(String name) {
         return commitServices.getFirst().openDatabase(name);
+    }
+
+    /** Without pushes, node 1 has a stale snapshot until it reads the log from storage. */
+    void setPushesEnabled(boolean enabled) {
+        pushesEnabled = enabled;
     }
 
     void setStorageAvailable(boolean available) {
@@ -147,9 +154,23 @@ final class TestCluster implements AutoCloseable {
         closer.register(storage::close);
         RpcTransport transport = new RpcTransport(nodeId, 1, "secret");
         closer.register(transport::close);
+        CommitEnvironment defaults = CommitEnvironment.createDefault(store, storage, transport);
+        PeerInterceptor interceptor = new PeerInterceptor() {
+            @Override
+            public boolean acceptsPush(String sourceNodeId) {
+                return pushesEnabled;
+            }
+        };
         CommitService commitService = CommitService.start(
                 new NodeAddress(nodeId, groupName, "127.0.0.1", 0, 0),
-                CommitEnvironment.createDefault(store, storage, transport));
+                new CommitEnvironment(
+                        store,
+                        storage,
+                        transport,
+                        defaults.options(),
+                        defaults.ticker(),
+                        defaults.clock(),
+                        interceptor));
         closer.register(commitService::close);
         GeneralExecutor general = new GeneralExecutor(
                 storage.getFileCache(),

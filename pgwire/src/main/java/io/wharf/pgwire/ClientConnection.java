@@ -49,7 +49,7 @@ final class ClientConnection implements SessionClient {
                 case Startup.Login login -> serveLogin(login, processId);
             }
         } catch (RuntimeException exception) {
-            reportFatalError(convertFailure(exception));
+            reportFatalError(createClientError(exception));
         } finally {
             registry.removeConnection(processId);
         }
@@ -158,6 +158,7 @@ final class ClientConnection implements SessionClient {
             skipsUntilSync = !handleMessage(type, sessionHandler) && !endsRequest;
             if (endsRequest) {
                 writer.writeReadyForQuery(sessionHandler.getSession().getTransactionStatus());
+                sessionHandler.getSession().acknowledgeCommit();
             }
         }
     }
@@ -180,7 +181,7 @@ final class ClientConnection implements SessionClient {
             sessionHandler.handleMessage(type);
             return true;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-            WharfException error = convertFailure(failure);
+            WharfException error = createClientError(failure);
             if (reader.isFramingLost() || transport.isClosed() || error.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
                 throw error;
             }
@@ -197,6 +198,23 @@ final class ClientConnection implements SessionClient {
         } catch (WharfException connectionLost) {
             LOG.trace("the client did not receive its error", error);
         }
+    }
+
+    /** Each error but 40003 promises that the transaction was not applied. */
+    private WharfException createClientError(Throwable failure) {
+        WharfException error = convertFailure(failure);
+        QueryHandler currentHandler = handler;
+        if (currentHandler == null
+                || !currentHandler.getSession().mayHaveCommitted()
+                || error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+            return error;
+        }
+        return new WharfException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the request failed with %s after its commit had started: %s"
+                                .formatted(error.getSqlState().getCode(), error.getMessage()),
+                        error)
+                .withHint("Check whether the changes were applied before you retry.");
     }
 
     private static WharfException convertFailure(Throwable failure) {

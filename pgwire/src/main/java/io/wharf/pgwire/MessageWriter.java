@@ -195,7 +195,16 @@ final class MessageWriter {
         List<Runnable> actions = List.copyOf(deferrals);
         deferrals.clear();
         deferredBytes = 0;
-        actions.forEach(Runnable::run);
+        boolean written = false;
+        try {
+            actions.forEach(Runnable::run);
+            written = true;
+        } finally {
+            // The lost messages may include the tag of a commit, for whose outcome the client would take a later error.
+            if (!written) {
+                transport.closeSocket();
+            }
+        }
     }
 
     private void beginReport(char type, String severity, String sqlStateCode, @Nullable String message) {

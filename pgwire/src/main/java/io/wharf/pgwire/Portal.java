@@ -50,6 +50,10 @@ final class Portal implements AutoCloseable {
                 : new SqlSession.Execution(statement, parameters);
     }
 
+    boolean receivesCopyData() {
+        return statement != null && statement.receivesCopyData();
+    }
+
     void markDeferred() {
         deferred = true;
     }

@@ -51,6 +51,9 @@ final class QueryHandler implements AutoCloseable {
 
     /** Handles the message that the reader has just read. */
     void handleMessage(char type) {
+        if (type != 'S' && type != 'H') {
+            session.acknowledgeCommit();
+        }
         if (type == 'P' || type == 'B' || type == 'D' || type == 'E') {
             batch.countMessage(reader.getRemainingLength());
         } else {
@@ -182,7 +185,11 @@ final class QueryHandler implements AutoCloseable {
         int maxRowCount = reader.readInt();
         reader.expectEnd();
         if (!batch.tryAddPortal(portal, maxRowCount)) {
-            executePortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, reader.isNextMessage('S'));
+            // COPY FROM ignores a Sync that precedes its data.
+            executePortal(
+                    portal,
+                    maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE,
+                    !portal.receivesCopyData() && reader.isNextMessage('S'));
         }
     }
 
@@ -228,6 +235,7 @@ final class QueryHandler implements AutoCloseable {
 
     /** DDL that commits between the preparation and the start can change the result type, which the client has not been told yet. */
     private void executeSimpleStatement(ParsedStatement parsed, boolean endsImplicitTransaction) {
+        session.acknowledgeCommit();
         PreparedStatement statement = session.prepareStatement(parsed, List.of());
         if (!statement.getParameterTypes().isEmpty()) {
             throw new WharfException(

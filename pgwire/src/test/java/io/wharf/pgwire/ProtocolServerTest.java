@@ -67,6 +67,15 @@ class ProtocolServerTest {
     }
 
     @Test
+    void failureAfterCommitIsUnknownOutcomeUntilNextStatement() throws IOException {
+        RawClient client = openSession();
+        assertThat(client.addMessage('Q', "write").exchangeMessages()).containsExactly("E 40003", "Z I");
+        assertThat(client.addMessage('Q', "fail").exchangeMessages()).containsExactly("E 22012", "Z I");
+        assertThat(client.addMessage('Q', "commit;fail").exchangeMessages())
+                .containsExactly("C DONE 0", "E 22012", "Z I");
+    }
+
+    @Test
     void onlyTheExecuteBeforeSyncEndsTheImplicitTransaction() throws IOException {
         openSession()
                 .addPortal("", "count 1")
@@ -133,7 +142,7 @@ class ProtocolServerTest {
                 .addMessage('c')
                 .addMessage('S');
         assertThat(client.exchangeMessages()).containsExactly("C DONE 0", "Z I");
-        assertThat(service.events).contains("copied 5001");
+        assertThat(service.events).contains("copy", "copied 5001");
 
         client.addMessage('Q', "copy").exchangeMessages();
         assertThat(client.addMessage('d', '1')

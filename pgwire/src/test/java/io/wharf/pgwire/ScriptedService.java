@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 
 /**
  * A service with a tiny language: "count N" yields N rows, "echo" yields its integer parameter, "copy" reads COPY
- * input, "begin" and "commit" change the status, "fail" raises 22012, and anything else is a syntax error.
+ * input, "begin" and "commit" change the status, "fail" raises 22012, "write" runs out of memory after its commit, and anything else is a syntax error.
  */
 final class ScriptedService implements SqlService {
     static final String PASSWORD = "secret";
@@ -75,6 +75,11 @@ final class ScriptedService implements SqlService {
         }
 
         @Override
+        public boolean receivesCopyData() {
+            return text.equals("copy");
+        }
+
+        @Override
         public List<ResultColumn> getResultColumns() {
             return text.equals("echo") || text.startsWith("count") ? COLUMNS : null;
         }
@@ -114,6 +119,7 @@ final class ScriptedService implements SqlService {
     private final class ScriptedSession implements SqlSession {
         private final SessionClient client;
         private TransactionStatus status = TransactionStatus.IDLE;
+        private boolean committed;
 
         ScriptedSession(SessionClient client) {
             this.client = client;
@@ -121,7 +127,7 @@ final class ScriptedService implements SqlService {
 
         @Override
         public List<ParsedStatement> parseStatements(String sql) {
-            if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail)(;|$))*+")) {
+            if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail|write)(;|$))*+")) {
                 throw new WharfException(SqlState.SYNTAX_ERROR, "syntax error");
             }
             return Arrays.stream(sql.split(";", -1))
@@ -148,8 +154,15 @@ final class ScriptedService implements SqlService {
             events.add(text + (endsImplicitTransaction ? " (last)" : ""));
             switch (text) {
                 case "fail" -> throw new WharfException(SqlState.DIVISION_BY_ZERO, "division by zero");
+                case "write" -> {
+                    committed = true;
+                    throw new OutOfMemoryError("injected");
+                }
                 case "begin" -> status = TransactionStatus.IN_TRANSACTION;
-                case "commit" -> status = TransactionStatus.IDLE;
+                case "commit" -> {
+                    status = TransactionStatus.IDLE;
+                    committed = true;
+                }
                 case "copy" -> {
                     CopyOptions options = new CopyOptions(
                             CopyOptions.Format.TEXT,
@@ -197,6 +210,16 @@ final class ScriptedService implements SqlService {
         public void failTransaction() {
             events.add("rollback");
             status = status == TransactionStatus.IDLE ? status : TransactionStatus.FAILED;
+        }
+
+        @Override
+        public boolean mayHaveCommitted() {
+            return committed;
+        }
+
+        @Override
+        public void acknowledgeCommit() {
+            committed = false;
         }
 
         @Override

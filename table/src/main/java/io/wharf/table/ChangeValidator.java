@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.common.WharfException;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.EncodedVector;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The owner's check of a commit against the newest state. It needs no history and reads no file or key index. */
 final class ChangeValidator {
@@ -63,9 +65,8 @@ final class ChangeValidator {
         return VALID;
     }
 
-    static String describeStaleRead(TableState table) {
-        return "%s: a concurrent transaction changed table \"%s\""
-                .formatted(STALE_READ, table.getDefinition().name());
+    static String describeStaleRead(TableDefinition table) {
+        return "%s: a concurrent transaction changed table \"%s\"".formatted(STALE_READ, table.name());
     }
 
     static String describeSchemaConflict(WharfException cause) {
@@ -89,7 +90,7 @@ final class ChangeValidator {
         for (TableRead read : changes.getReadsList()) {
             TableState table = state.findTableState(read.getTableId());
             if (table == null || table.getChangeCount() != read.getChangeCount()) {
-                return Optional.of(table == null ? STALE_READ : describeStaleRead(table));
+                return Optional.of(table == null ? STALE_READ : describeStaleRead(table.getDefinition()));
             }
         }
         return Optional.empty();
@@ -107,7 +108,7 @@ final class ChangeValidator {
 
     private static ChangeCheck checkWrite(TableStorage storage, TableState table, TableWrite write) {
         RowIdCounters validated = TableState.decodeCounters(write.getValidated());
-        if (write.getAddsConstraints()
+        if ((write.getAddsConstraints() || write.getHasUnlistedAbsentKeys())
                 && !table.listSegmentsAddedSince(validated).isEmpty()) {
             return REVALIDATE;
         }
@@ -120,9 +121,12 @@ final class ChangeValidator {
         if (ChangeApplier.applyDeletes(storage, table, write).isEmpty()) {
             return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
         }
-        return table.hasPrimaryKey() && !write.getInlineRows().isEmpty()
-                ? checkInlineKeys(table, write, validated)
+        ChangeCheck check = table.hasPrimaryKey() && !write.getInlineRows().isEmpty()
+                ? checkKeys(table, () -> decodeInlineKeys(table, write), validated)
                 : VALID;
+        return check instanceof ChangeCheck.Valid && !write.getAbsentKeys().isEmpty()
+                ? checkKeys(table, () -> decodeAbsentKeys(table, write), validated)
+                : check;
     }
 
     private static boolean mayFilesOverlapNewRows(TableState table, TableWrite write, RowIdCounters validated) {
@@ -161,12 +165,17 @@ final class ChangeValidator {
                 new RowBatch(keyVectors, keyVectors.getFirst().size()));
     }
 
-    private static ChangeCheck checkInlineKeys(TableState table, TableWrite write, RowIdCounters validated) {
+    private static KeyBatch decodeAbsentKeys(TableState table, TableWrite write) {
+        return KeyBatch.encodeKeys(
+                RowBatchEncoding.decodeRows(write.getAbsentKeys(), ColumnLists.listColumnTypes(table.getKeyColumns())));
+    }
+
+    private static ChangeCheck checkKeys(TableState table, Supplier<KeyBatch> keys, RowIdCounters validated) {
         List<TableSegment> addedSegments = table.listSegmentsAddedSince(validated);
         if (addedSegments.isEmpty()) {
             return VALID;
         }
-        KeyLookup lookup = new KeyLookup(decodeInlineKeys(table, write));
+        KeyLookup lookup = new KeyLookup(keys.get());
         for (TableSegment segment : addedSegments) {
             KeyRange range = segment.getRows().getKeyRange();
             int firstRank = lookup.findFirstRank(range, 0, lookup.getRankCount());

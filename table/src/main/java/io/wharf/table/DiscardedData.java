@@ -34,21 +34,17 @@ final class DiscardedData {
     }
 
     /** Returns the tables that must not change after the base. See {@link Workspace#guardDiscardedData}. */
-    Set<Long> findGuardedTableIds(Map<Long, DatabaseState> firstReadStates, boolean includesUnread) {
+    Set<Long> findGuardedTableIds(Map<Long, TableVersion> firstReadVersions, boolean includesUnread) {
         Set<Long> guardedIds = new HashSet<>(includesUnread ? discardedIds : Set.of());
-        firstReadStates.forEach((readId, readState) -> {
-            TableState read = readState.findTableState(readId);
-            if (read == null) {
-                return;
-            }
+        firstReadVersions.forEach((readId, read) -> {
             if (isAffected(readId)) {
                 guardedIds.add(readId);
             }
             // After a concurrent replacement, the DDL applies to another table than the one that was read by that name.
-            long namedId = resolveName(base, read.getDefinition());
-            if ((isAffected(readId) && base.getTableState(readId).getChangeCount() != read.getChangeCount())
+            long namedId = resolveName(base, read.definition());
+            if ((isAffected(readId) && base.getTableState(readId).getChangeCount() != read.changeCount())
                     || (namedId != readId && isAffected(namedId))) {
-                throw TableErrors.createSerializationFailure(ChangeValidator.describeStaleRead(read));
+                throw TableErrors.createSerializationFailure(ChangeValidator.describeStaleRead(read.definition()));
             }
         });
         return guardedIds;

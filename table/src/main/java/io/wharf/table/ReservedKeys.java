@@ -20,7 +20,9 @@ public final class ReservedKeys {
         for (TableWrite write : changes.getWritesList()) {
             TableState table = (TableState) workspace.getSnapshot().getTable(write.getTableId());
             TableState committed = workspace.getBase().findTableState(write.getTableId());
-            if (committed != null && committed.getDefinition().equals(table.getDefinition())) {
+            if (committed != null
+                    && !write.getHasUnlistedAbsentKeys()
+                    && committed.getDefinition().equals(table.getDefinition())) {
                 ranges.put(
                         write.getTableId(),
                         table.listSegments(RowIdSpace.STAGED).stream()
@@ -41,6 +43,7 @@ public final class ReservedKeys {
                 && RowIdSet.decodeSet(write.getDeletedRowIds()).isEmpty()
                 && ChangeValidator.findViolatedPrecondition(state, changes).isEmpty()
                 && !(table.hasPrimaryKey()
+                        && !write.getInlineRows().isEmpty()
                         && ChangeValidator.decodeInlineKeys(table, write)
                                 .computeRange()
                                 .overlaps(range));

@@ -1,13 +1,18 @@
 package io.wharf.table;
 
+import com.google.common.collect.Sets;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.ConsPStack;
+import org.pcollections.PStack;
 
 /**
  * What a workspace knows about a table that it changed, besides the table's view.
@@ -15,21 +20,39 @@ import org.jspecify.annotations.Nullable;
  * @param replacesRows whether the transaction created or truncated the table, so that no committed row matters
  * @param sourceVersions for the object key of each staged file that is shared with another table, that table's version
  * @param movedChunk the last chunk that was replaced by a copy of its live rows
+ * @param replacedChunkKeys the {@link TransientKeys} of the chunks that are no longer in the view
  */
 record StagedTable(
         StagedDeletes deletes,
         boolean replacesRows,
         Map<String, Long> sourceVersions,
-        @Nullable TableSegment movedChunk) {
-    static final StagedTable UNCHANGED = new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null);
-    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null);
+        @Nullable TableSegment movedChunk,
+        PStack<RowBatch> replacedChunkKeys) {
+    static final StagedTable UNCHANGED =
+            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, ConsPStack.empty());
+    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, ConsPStack.empty());
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
-        return new StagedTable(newDeletes, replacesRows, sourceVersions, movedChunk);
+        return new StagedTable(newDeletes, replacesRows, sourceVersions, movedChunk, replacedChunkKeys);
     }
 
     StagedTable withMovedChunk(TableSegment chunk) {
-        return new StagedTable(deletes, replacesRows, sourceVersions, chunk);
+        return new StagedTable(deletes, replacesRows, sourceVersions, chunk, replacedChunkKeys);
+    }
+
+    StagedTable addReplacedChunkKeys(List<RowBatch> batches) {
+        Set<RowBatch> distinctBatches = Sets.newIdentityHashSet();
+        distinctBatches.addAll(replacedChunkKeys);
+        distinctBatches.addAll(batches);
+        return new StagedTable(deletes, replacesRows, sourceVersions, movedChunk, ConsPStack.from(distinctBatches));
+    }
+
+    /** Returns whether the staged rows of {@code view} and the rows of {@code committed} are under one primary key. */
+    boolean sharesKeys(@Nullable TableState committed, TableState view) {
+        return committed != null
+                && !replacesRows
+                && view.hasPrimaryKey()
+                && ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), committed.getKeyColumns());
     }
 
     /** Returns whether the row at {@code address} was copied from {@code movedChunk}. */
@@ -60,6 +83,7 @@ record StagedTable(
                             && ConstraintChecks.addsConstraints(committed.getDefinition(), view.getDefinition()));
         }
         deletes.encodeInto(write);
+        new TransientKeys(this, committed, view).encodeInto(write);
         for (TableSegment segment : view.listSegments(RowIdSpace.STAGED)) {
             if (segment.getLiveRowCount() == 0) {
                 continue;
@@ -78,6 +102,8 @@ record StagedTable(
             }
         }
         boolean hasEffect = write.getAddsConstraints()
+                || write.getHasUnlistedAbsentKeys()
+                || !write.getAbsentKeys().isEmpty()
                 || !deletes.isEmpty()
                 || write.getFilesCount() > 0
                 || !write.getInlineRows().isEmpty();

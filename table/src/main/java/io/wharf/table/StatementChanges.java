@@ -75,7 +75,9 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
             return new RowBatch(List.of(), 0);
         }
         RowBatch viewKeys = new RowDifference(getView(before), getView(newBefore)).readKeys();
-        if (!hasWrites(before) || before.getStagedTable(tableId).replacesRows()) {
+        // A row that was inserted concurrently, and that an earlier statement now deletes, is in neither view.
+        if (!(hasWrites(before) || hasWrites(newBefore))
+                || before.getStagedTable(tableId).replacesRows()) {
             return viewKeys;
         }
         RowBatch keys = RowBatch.concatenate(
@@ -95,7 +97,8 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     public Workspace moveOnto(Workspace newBefore, RowBatch keys) {
         checkDefinition(newBefore);
         TableState table = getView(after);
-        StagedTable staged = after.getStagedTable(tableId);
+        StagedTable staged = after.getStagedTable(tableId)
+                .addReplacedChunkKeys(newBefore.getStagedTable(tableId).replacedChunkKeys());
         if (!table.hasPrimaryKey()
                 && (!before.getStagedTable(tableId)
                                 .deletes()

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.ConsPStack;
 import org.pcollections.HashTreePMap;
 import org.pcollections.HashTreePSet;
 import org.pcollections.PMap;
@@ -75,6 +76,10 @@ public final class Workspace {
 
     public boolean hasChanges() {
         return !schemaChanges.isEmpty() || !stagedTables.isEmpty();
+    }
+
+    public boolean changesTable(long tableId) {
+        return stagedTables.containsKey(tableId);
     }
 
     /** Returns whether the changes refer to uploaded files. */
@@ -147,7 +152,7 @@ public final class Workspace {
                 sourceVersions.put(file.getObjectKey(), source.base.getVersion());
             }
         }
-        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions, null);
+        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions, null, ConsPStack.empty());
         Workspace sharing = new Workspace(
                 scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
@@ -174,19 +179,31 @@ public final class Workspace {
      * it drops or truncates or from which it drops a column, or to a table that it read and then replaced by renaming.
      * Throws 40001 if the base already has such a commit.
      *
-     * @param firstReadStates by table id, the committed state in which the transaction first read the table
+     * @param firstReadVersions by table id, the committed version that the transaction first read
      * @param includesUnread false exempts the tables that were not read, for a statement whose effect is the same on any snapshot
      */
-    public Workspace guardDiscardedData(Map<Long, DatabaseState> firstReadStates, boolean includesUnread) {
+    public Workspace guardDiscardedData(Map<Long, TableVersion> firstReadVersions, boolean includesUnread) {
         if (schemaChanges.isEmpty()) {
             return this;
         }
         Workspace guarded = this;
         for (long tableId :
-                new DiscardedData(base, view, schemaChanges).findGuardedTableIds(firstReadStates, includesUnread)) {
+                new DiscardedData(base, view, schemaChanges).findGuardedTableIds(firstReadVersions, includesUnread)) {
             guarded = guarded.recordRead(tableId);
         }
         return guarded;
+    }
+
+    /** Returns the ids of the committed relations that the changes drop. */
+    public Set<Long> listDroppedIds() {
+        Set<Long> relationIds = new HashSet<>();
+        for (SchemaChange change : schemaChanges) {
+            if (change instanceof SchemaChange.DropRelation(long relationId)
+                    && base.getCatalog().findRelation(relationId).isPresent()) {
+                relationIds.add(relationId);
+            }
+        }
+        return relationIds;
     }
 
     public TableWriter openWriter(long tableId, TableWriter.RepeatedKeyPolicy policy) {
@@ -216,8 +233,13 @@ public final class Workspace {
             long tableId = entry.getKey();
             TableState table = view.getTableState(tableId);
             if (!entry.getValue().replacesRows()) {
-                table = new TableRebase(scope.storage(), base.getTableState(tableId), newer.getTableState(tableId))
-                        .rebaseView(table);
+                TableState olderTable = base.getTableState(tableId);
+                TableState newerTable = newer.getTableState(tableId);
+                TableState rebased = new TableRebase(scope.storage(), olderTable, newerTable).rebaseView(table);
+                if (olderTable.getChangeCount() != newerTable.getChangeCount()) {
+                    new TransientKeys(entry.getValue(), olderTable, table).checkAbsence(olderTable, newerTable);
+                }
+                table = rebased;
             }
             newView = newView.withTable(table);
         }
@@ -263,8 +285,12 @@ public final class Workspace {
 
     /** Notes that the live rows of {@code chunk} get new addresses without being changed. */
     Workspace withMovedChunk(long tableId, TableSegment chunk) {
+        StagedTable staged = getStagedTable(tableId).withMovedChunk(chunk);
+        RowBatch keys = staged.sharesKeys(base.findTableState(tableId), view.getTableState(tableId))
+                ? TransientKeys.findChunkKeys(chunk, view.getTableState(tableId), base.getTableState(tableId))
+                : null;
         return withStagedTable(
-                view.getTableState(tableId), getStagedTable(tableId).withMovedChunk(chunk));
+                view.getTableState(tableId), keys == null ? staged : staged.addReplacedChunkKeys(List.of(keys)));
     }
 
     private Workspace withTable(TableState table, StagedDeletes deletes) {

@@ -15,12 +15,12 @@ import java.util.TreeMap;
 
 /** Executes GRANT, REVOKE and OWNER TO on databases and compute groups, which their owner or a superuser may do. */
 public final class GrantEditor {
-    private final PolicyCache policies;
+    private final PolicyStore policies;
     private final Principal user;
     private final Topology topology;
 
     /** {@code user} has the current policy. */
-    public GrantEditor(PolicyCache policies, Principal user, Topology topology) {
+    public GrantEditor(PolicyStore policies, Principal user, Topology topology) {
         this.policies = policies;
         this.user = user;
         this.topology = topology;

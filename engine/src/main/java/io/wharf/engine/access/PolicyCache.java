@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * A node's copy of the cluster's {@link AccessPolicy}. It is read on demand, so an idle node sends no request, and a
  * busy node refreshes it in the background before it expires. Thread-safe.
  */
-public final class PolicyCache {
+public final class PolicyCache implements PolicyStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(PolicyCache.class);
     private static final long BACKGROUND_REFRESH_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Below the 5 s within which a revocation takes effect on every node. */
@@ -32,7 +32,7 @@ public final class PolicyCache {
         this.catalog = catalog;
     }
 
-    /** Returns a policy that was current at most 4 s ago. An unchanged policy keeps its identity. */
+    @Override
     public AccessPolicy getPolicy() {
         Copy current = copy;
         long nowNanos = System.nanoTime();
@@ -46,13 +46,14 @@ public final class PolicyCache {
         return current.policy();
     }
 
-    /** Returns a policy that includes every change made before the call. Concurrent callers share one request. */
+    /** Concurrent callers share one request. */
+    @Override
     @CanIgnoreReturnValue
     public AccessPolicy readCurrentPolicy() {
         return readPolicySince(System.nanoTime());
     }
 
-    /** Applies {@code update}, which must be idempotent, atomically. It is in effect on this node on return. */
+    @Override
     public void updatePolicy(UnaryOperator<AccessPolicy> update) {
         catalog.updateAccessPolicy(update);
         readCurrentPolicy();

@@ -4,10 +4,10 @@ import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.Database;
-import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessCommand.RoleOptions;
 import java.util.HashSet;
@@ -17,15 +17,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Executes CREATE, ALTER and DROP ROLE and changes of membership on behalf of one user. */
 public final class RoleEditor {
-    private final PolicyCache policies;
+    private final PolicyStore policies;
     private final Principal user;
 
     /** {@code user} has the current policy. */
-    public RoleEditor(PolicyCache policies, Principal user) {
+    public RoleEditor(PolicyStore policies, Principal user) {
         this.policies = policies;
         this.user = user;
     }
@@ -73,7 +74,11 @@ public final class RoleEditor {
      * Drops all of the roles or none, and passes a notice for each absent one to {@code noticeConsumer}. A transaction
      * that commits after the check of {@code databases} can still refer to a role's id, which then matches no role.
      */
-    public void dropRoles(AccessCommand.DropRoles command, List<Database> databases, Consumer<String> noticeConsumer) {
+    public void dropRoles(
+            AccessCommand.DropRoles command,
+            List<Database> databases,
+            Function<Database, SchemaCatalog> catalogReader,
+            Consumer<String> noticeConsumer) {
         user.requireSuperuser("drop role");
         for (String name : command.names()) {
             if (command.ifExists() && user.getPolicy().findRole(name).isEmpty()) {
@@ -82,12 +87,11 @@ public final class RoleEditor {
                 throw new WharfException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
             } else {
                 for (Database database : databases) {
-                    try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
-                        rejectDependentObjects(
-                                getRole(user.getPolicy(), name),
-                                pin.getState().getCatalog().getAccessLists(),
-                                "database " + database.getName());
-                    }
+
+                    rejectDependentObjects(
+                            getRole(user.getPolicy(), name),
+                            catalogReader.apply(database).getAccessLists(),
+                            "database " + database.getName());
                 }
             }
         }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the statements of one session against the current privileges, and records who owns what they create. */
 public final class SessionAccess {
-    private final PolicyCache policies;
+    private final PolicyStore policies;
     private final Securable database;
     private final String groupName;
     private final Predicate<String> temporarySchemaFilter;
@@ -47,7 +47,7 @@ public final class SessionAccess {
      * so that the session sees every commit that was acknowledged before it connected.
      */
     public SessionAccess(
-            PolicyCache policies,
+            PolicyStore policies,
             String userName,
             SessionDatabase snapshots,
             String groupName,

@@ -28,6 +28,11 @@ public interface SqlSession extends AutoCloseable {
         /** Returns null if the statement returns no rows. */
         @Nullable
         List<ResultColumn> getResultColumns();
+
+        /** Returns whether the statement is COPY FROM STDIN. */
+        default boolean receivesCopyData() {
+            return false;
+        }
     }
 
     /** The outcome of a statement. The caller closes {@link #getRows}, at the latest when the transaction ends. */
@@ -89,6 +94,12 @@ public interface SqlSession extends AutoCloseable {
 
     /** Rolls back the implicit transaction, or marks the transaction block as failed. */
     void failTransaction();
+
+    /** Returns whether a commit was sent, and not refused, since {@link #acknowledgeCommit}. A failure must then be reported as 40003. */
+    boolean mayHaveCommitted();
+
+    /** Notes that the responses so far tell the client the outcome of each commit, so that a later error cannot be taken for it. */
+    void acknowledgeCommit();
 
     TransactionStatus getTransactionStatus();
 

@@ -46,7 +46,7 @@ record BatchExecutor(SessionState session) {
                 session.services.writeSplitter());
         statement.setBatch(batch);
         try {
-            session.transactions.getTransaction().stageStatement(statement, false);
+            session.transactions.getTransaction().stageStatement(statement, endsTransaction);
         } catch (WharfException e) {
             // statement_timeout applies to each execution, whereas a cancel request ends them all.
             if (!statement.hasThrown(e)

@@ -4,37 +4,39 @@ import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.TextFormat;
 import io.wharf.engine.access.GrantEditor;
-import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.access.PolicyStore;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.RoleEditor;
 import io.wharf.engine.access.Securable;
+import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
-import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** Executes the statements that change the shared catalog. They take effect at once, outside any transaction. */
+/** Executes the statements that change the shared catalog. CREATE and DROP DATABASE take effect at once, and the others when the implicit transaction commits. */
 final class ClusterCommands {
     private final SessionState session;
     private final CommitService commitService;
-    private final PolicyCache policies;
+    private final PolicyStore policies;
 
     ClusterCommands(SessionState session) {
         this.session = session;
         this.commitService = session.services.commitService();
-        this.policies = session.services.policies();
+        this.policies = session.policies;
     }
 
     /** Returns the command tag. */
@@ -49,7 +51,9 @@ final class ClusterCommands {
             case AccessCommand.AlterRole alter ->
                 runCommand("ALTER ROLE", () -> editRoles().alterRole(alter));
             case AccessCommand.DropRoles drop ->
-                runCommand("DROP ROLE", () -> editRoles().dropRoles(drop, listDatabases(), session::sendNotice));
+                runCommand(
+                        "DROP ROLE",
+                        () -> editRoles().dropRoles(drop, listDatabases(), this::readCatalog, session::sendNotice));
             case AccessCommand.ChangeMembership change ->
                 runCommand(
                         change.grant() ? "GRANT ROLE" : "REVOKE ROLE",
@@ -75,22 +79,25 @@ final class ClusterCommands {
     }
 
     private String runCommand(String commandTag, Runnable action) {
-        if (!session.transactions.isInBlock()
-                && session.transactions.getTransaction().hasOnlyAccessEdits()) {
-            // One query string may mix grants with role statements, so the grants so far commit first.
-            session.transactions.commitTransaction();
+        if (session.transactions.isInBlock()
+                || !session.transactions.getTransaction().hasOnlyAccessEdits()) {
+            session.transactions.rejectBlock(commandTag);
         }
-        session.transactions.rejectBlock(commandTag);
         session.transactions.requireWritable(commandTag);
-        try {
-            action.run();
-        } catch (StoreUnavailableException e) {
-            throw new WharfException(
-                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                    "the outcome of %s is unknown: %s".formatted(commandTag, e.getMessage()),
-                    e);
-        }
+        action.run();
         return commandTag;
+    }
+
+    /** Returns the newest catalog of {@code database}, with the uncommitted grants of this session. */
+    private SchemaCatalog readCatalog(Database database) {
+        Transaction transaction = session.transactions.getTransaction();
+        if (transaction.hasChanges()
+                && database.getId().equals(session.database.getDatabase().getId())) {
+            return transaction.peekCatalog(true);
+        }
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            return pin.getState().getCatalog();
+        }
     }
 
     private RoleEditor editRoles() {
@@ -113,10 +120,13 @@ final class ClusterCommands {
     private void createDatabase(String name) {
         Principal user = session.access.getCurrentPrincipal();
         user.requireDatabaseCreation();
-        commitService.createDatabase(name);
+        session.commitToSharedCatalog(() -> commitService.createDatabase(name));
+        session.createdDatabase = true;
         Securable database = GrantEditor.resolveDatabase(commitService.getTopology(), name);
-        policies.updatePolicy(policy -> policy.putAccessList(
-                database.key(), database.getAccessList(policy).withOwner(user.getRoleId())));
+        session.services
+                .policies()
+                .updatePolicy(policy -> policy.putAccessList(
+                        database.key(), database.getAccessList(policy).withOwner(user.getRoleId())));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {
@@ -124,7 +134,7 @@ final class ClusterCommands {
         user.requireOwnership(
                 GrantEditor.resolveDatabase(session.services.catalog().readTopology(), command.databaseName()));
         user.requireGroupUsage(command.groupName());
-        commitService.setOwnerGroup(command.databaseName(), command.groupName());
+        session.databaseChanges.add(() -> commitService.setOwnerGroup(command.databaseName(), command.groupName()));
     }
 
     private void setHistoryRetention(Command.SetHistoryRetention command) {
@@ -132,10 +142,10 @@ final class ClusterCommands {
         session.access
                 .getCurrentPrincipal()
                 .requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
-        commitService
-                .getDatabase(topology.findDatabase(command.databaseName()).orElseThrow())
-                .getHistory()
-                .setRetention(command.intervalText() == null ? null : parseRetention(command.intervalText()));
+        Database database = commitService.getDatabase(
+                topology.findDatabase(command.databaseName()).orElseThrow());
+        Duration retention = command.intervalText() == null ? null : parseRetention(command.intervalText());
+        session.databaseChanges.add(() -> database.getHistory().setRetention(retention));
     }
 
     private static Duration parseRetention(String text) {
@@ -162,7 +172,9 @@ final class ClusterCommands {
         }
         Securable database = GrantEditor.resolveDatabase(topology, command.name());
         session.access.getCurrentPrincipal().requireOwnership(database);
-        commitService.dropDatabase(command.name());
-        policies.updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key())));
+        session.commitToSharedCatalog(() -> commitService.dropDatabase(command.name()));
+        session.services
+                .policies()
+                .updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key())));
     }
 }

@@ -96,7 +96,7 @@ final class CommandExecutor {
                 Results.createCounted(
                         "SELECT",
                         startLockingQuery(run, statement.getSharedStatement().getRowLocks(), endsTransaction));
-            case Command.CopyTo _ -> executeCopyTo(run);
+            case Command.CopyTo _ -> executeCopyTo(run, endsTransaction);
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
             case Command.Execute execute -> {
@@ -130,7 +130,7 @@ final class CommandExecutor {
 
     private RowStream startQuery(StatementRun run, boolean endsTransaction) {
         Transaction transaction = session.transactions.getTransaction();
-        DatabaseSnapshot snapshot = transaction.getStatementSnapshot(false);
+        DatabaseSnapshot snapshot = transaction.getStatementSnapshot(endsTransaction);
         BoundPlan plan = run.bindPlan(snapshot.getCatalog());
         transaction.recordReads(plan);
         RowStream rows = CancellationPoints.runCancellable(
@@ -203,8 +203,8 @@ final class CommandExecutor {
         return arguments;
     }
 
-    private StatementResult executeCopyTo(StatementRun run) {
-        try (RowStream rows = startQuery(run, false)) {
+    private StatementResult executeCopyTo(StatementRun run, boolean endsTransaction) {
+        try (RowStream rows = startQuery(run, endsTransaction)) {
             Command.CopyTo copy =
                     (Command.CopyTo) run.getStatement().getLastPlan().getCommand();
             return Results.createEmpty(
@@ -240,7 +240,7 @@ final class CommandExecutor {
 
     /** Receives the first rows before the statement takes its snapshot, which is then as recent as possible. */
     private CopyInput receiveCopy(StatementRun run, WriteReservation reservation) {
-        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(false);
+        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(true);
         Command.CopyFrom copy = (Command.CopyFrom) run.bindPlan(catalog).getCommand();
         return new CopyInput(
                 copy.columns(),

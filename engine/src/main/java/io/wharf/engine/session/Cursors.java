@@ -32,6 +32,8 @@ final class Cursors {
 
         RowBatch batch = new RowBatch(List.of(), 0);
         int nextRowIndex;
+        /** Whether a read has thrown, after which the position in the result is unknown. */
+        boolean failed;
 
         Cursor(long number, List<ResultColumn> columns, boolean withHold, RowStream rows) {
             this.number = number;
@@ -42,6 +44,13 @@ final class Cursors {
 
         @Nullable
         RowBatch readRows(long maxRowCount) {
+            failed = true;
+            RowBatch nextRows = readNextRows(maxRowCount);
+            failed = false;
+            return nextRows;
+        }
+
+        private @Nullable RowBatch readNextRows(long maxRowCount) {
             while (nextRowIndex == batch.rowCount()) {
                 RowBatch nextBatch = rows.readBatch();
                 if (nextBatch == null) {
@@ -104,11 +113,13 @@ final class Cursors {
     /** Returns the next {@code maxRowCount} rows. The cursor advances as they are read. */
     RowStream fetchRows(String name, long maxRowCount) {
         Cursor cursor = getCursor(name);
+        requireUsable(name, cursor);
         return new RowStream() {
             private long remainingCount = maxRowCount;
 
             @Override
             public @Nullable RowBatch readBatch() {
+                requireUsable(name, cursor);
                 RowBatch batch = remainingCount == 0 ? null : cursor.readRows(remainingCount);
                 remainingCount -= batch == null ? 0 : batch.rowCount();
                 return batch;
@@ -145,7 +156,7 @@ final class Cursors {
             return;
         }
         for (Cursor cursor : uncommittedCursors) {
-            if (cursor.withHold) {
+            if (cursor.withHold && !cursor.failed) {
                 cursor.heldRows = admission.createReservation();
                 List<RowBatch> batches = new ArrayList<>();
                 for (RowBatch batch = cursor.rows.readBatch(); batch != null; batch = cursor.rows.readBatch()) {
@@ -162,10 +173,17 @@ final class Cursors {
             return;
         }
         Map.copyOf(cursorsByName).forEach((name, cursor) -> {
-            if (uncommittedCursors.remove(cursor) && !(committed && cursor.withHold)) {
+            if (uncommittedCursors.remove(cursor) && !(committed && cursor.withHold && !cursor.failed)) {
                 closeCursor(name);
             }
         });
+    }
+
+    private static void requireUsable(String name, Cursor cursor) {
+        if (cursor.failed) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"%s\" cannot be run".formatted(name));
+        }
     }
 
     private Cursor getCursor(String name) {

@@ -28,7 +28,7 @@ final class OperationalViews {
     /** Returns the rows that {@code session} may see; none for any other table. */
     static List<Map<String, Object>> listRows(String tableName, SessionState session, DatabaseSnapshot snapshot) {
         Topology topology = session.services.commitService().getTopology();
-        Principal viewer = new Principal(session.services.policies().getPolicy(), session.userName);
+        Principal viewer = new Principal(session.policies.getPolicy(), session.userName);
         Visibility visibility = new Visibility(viewer, session.services.groupName());
         return switch (tableName) {
             case "pg_stat_activity" ->

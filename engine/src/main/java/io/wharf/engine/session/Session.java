@@ -54,7 +54,9 @@ public final class Session implements SqlSession {
 
     @Override
     public List<ParsedStatement> parseStatements(String sql) {
-        return Collections.unmodifiableList(runPreparation(() -> state.parseStatements(sql)));
+        List<SharedStatement> statements = runPreparation(() -> state.parseStatements(sql));
+        UtilityExecutor.checkQueryString(statements);
+        return Collections.unmodifiableList(statements);
     }
 
     @Override
@@ -132,6 +134,18 @@ public final class Session implements SqlSession {
         state.activeStatement.deactivateRun(true);
         state.transactions.failTransaction();
         becomeIdle();
+    }
+
+    @Override
+    public boolean mayHaveCommitted() {
+        return state.database.mayHaveCommitted();
+    }
+
+    @Override
+    public void acknowledgeCommit() {
+        if (!state.createdDatabase) {
+            state.database.acknowledgeCommit();
+        }
     }
 
     @Override

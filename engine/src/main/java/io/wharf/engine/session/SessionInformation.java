@@ -28,7 +28,7 @@ final class SessionInformation implements ClusterInformation {
     SessionInformation(SessionState session, DatabaseSnapshot snapshot) {
         this.session = session;
         this.snapshot = snapshot;
-        this.policy = session.services.policies().getPolicy();
+        this.policy = session.policies.getPolicy();
         this.privileges = new PrivilegeViews(session, policy);
     }
 

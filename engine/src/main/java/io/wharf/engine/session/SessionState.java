@@ -37,9 +37,15 @@ final class SessionState implements TransactionManager.Listener {
     final SessionSettings settings;
     final TransactionManager transactions;
     final ActiveStatement activeStatement;
+    final SessionPolicies policies;
     final SessionAccess access;
     final Cursors cursors;
     final CommitDrops commitDrops = new CommitDrops(this);
+    /** The changes of database settings, which the transaction applies at its commit. */
+    final List<Runnable> databaseChanges = new ArrayList<>(0);
+    /** Whether a rollback would leave a part of the current transaction, a new database, applied. */
+    boolean createdDatabase;
+
     final NamedStatements namedStatements;
     final long startMicros = TransactionManager.readClockMicros();
     /** It joins the search path on first use only, since sessions with different paths cannot share plans. */
@@ -57,8 +63,8 @@ final class SessionState implements TransactionManager.Listener {
         this.userName = userName;
         this.processId = processId;
         this.client = client;
-        this.access = new SessionAccess(
-                services.policies(), userName, database, services.groupName(), this::isOwnTemporarySchema);
+        this.policies = new SessionPolicies(services.policies());
+        this.access = new SessionAccess(policies, userName, database, services.groupName(), this::isOwnTemporarySchema);
         this.namedStatements = new NamedStatements(services.sessionMemory());
         this.cursors = new Cursors(services.admission());
         Map<String, String> serverValues = Map.of(
@@ -170,10 +176,39 @@ final class SessionState implements TransactionManager.Listener {
     public void prepareCommit() {
         cursors.prepareCommit();
         commitDrops.dropTables();
+        if (transactions.getTransaction().hasChanges()) {
+            // It throws if the role may no longer use the session.
+            var _ = access.getPrincipal();
+        }
+    }
+
+    @Override
+    public void commitClusterChanges() {
+        if (policies.hasChanges()) {
+            commitToSharedCatalog(policies::commitChanges);
+        }
+        databaseChanges.forEach(this::commitToSharedCatalog);
+    }
+
+    /** Runs {@code change}, which writes to the shared catalog in storage. */
+    void commitToSharedCatalog(Runnable change) {
+        database.runCommit(() -> {
+            try {
+                change.run();
+            } catch (StoreUnavailableException e) {
+                throw new WharfException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the outcome of the change to roles or databases is unknown: " + e.getMessage(),
+                        e);
+            }
+        });
     }
 
     @Override
     public void finishTransaction(boolean committed) {
+        policies.discardChanges();
+        databaseChanges.clear();
+        createdDatabase = false;
         cursors.finishTransaction(committed);
         commitDrops.forgetTables();
     }

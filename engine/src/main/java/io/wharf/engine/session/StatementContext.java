@@ -25,12 +25,17 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What expressions see of the session: the parameters, the settings and the time at which one statement started. */
 final class StatementContext implements SessionContext {
+    /** Later statements change these relations, so each run of a statement gets the rows of the first. */
+    private static final Set<String> SESSION_RELATION_NAMES = Set.of("pg_catalog.pg_settings", "pg_catalog.pg_cursors");
+
+    private final Map<String, RowBatch> sessionRelations = new ConcurrentHashMap<>();
     private final SessionState session;
     private final List<@Nullable Object> parameters;
     private final SettingValues settingValues;
@@ -70,7 +75,11 @@ final class StatementContext implements SessionContext {
         lastCatalog = snapshot.getCatalog();
         Supplier<SystemRows> systemRows = Suppliers.memoize(() -> createSystemRows(snapshot));
         Function<String, List<RowBatch>> readInput = name -> Objects.requireNonNullElseGet(
-                inputs.get(name), () -> List.of(systemRows.get().readRelation(name)));
+                inputs.get(name),
+                () -> List.of(
+                        SESSION_RELATION_NAMES.contains(name)
+                                ? sessionRelations.computeIfAbsent(name, systemRows.get()::readRelation)
+                                : systemRows.get().readRelation(name)));
         return new ExecutionContext(snapshot, parameters, readInput, this, cancellation);
     }
 

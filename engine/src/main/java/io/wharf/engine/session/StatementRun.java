@@ -4,6 +4,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.access.Principal;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.StatementHandle;
@@ -27,12 +28,15 @@ import org.jspecify.annotations.Nullable;
 final class StatementRun implements StatementScope, SchemaHistory {
     private static final int MAX_DISPLAY_LENGTH = 1024;
 
+    private record PrivilegeCheck(Principal user, BoundPlan plan, SchemaCatalog catalog) {}
+
     private final SessionState session;
     private final StatementHandle statement;
     private final StatementContext context;
     private final Transaction transaction;
     private volatile long changedRowCount;
     private boolean recorded;
+    private @Nullable PrivilegeCheck lastCheck;
     private @Nullable StatementVersions versions;
     private List<PastTable> pastTables = List.of();
 
@@ -92,12 +96,25 @@ final class StatementRun implements StatementScope, SchemaHistory {
     public BoundPlan bindPlan(SchemaCatalog catalog) {
         BoundPlan plan = statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this);
         pastTables = plan.getBoundStatement().pastTables();
-        session.access.checkStatement(plan.getBoundStatement(), catalog, transaction);
+        checkPrivileges(plan, catalog);
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
             plan.getQueries().checkConstants(context);
             return plan;
         });
         return plan;
+    }
+
+    @Override
+    public void checkCurrentRoles() {
+        if (lastCheck != null && !lastCheck.user.equals(session.access.getPrincipal())) {
+            checkPrivileges(lastCheck.plan, lastCheck.catalog);
+        }
+    }
+
+    private void checkPrivileges(BoundPlan plan, SchemaCatalog catalog) {
+        Principal user = session.access.getPrincipal();
+        session.access.checkStatement(plan.getBoundStatement(), catalog, transaction);
+        lastCheck = new PrivilegeCheck(user, plan, catalog);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.TableSubsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StatementVersions {
     private final SessionState session;
     private final Map<Long, DatabaseState> statesByVersion = new ConcurrentHashMap<>();
+    private final Map<Plan, SchemaHistory.PastCatalog> catalogsByPoint = new HashMap<>();
     private final Transaction transaction;
 
     StatementVersions(SessionState session, Transaction transaction) {
@@ -30,8 +32,12 @@ final class StatementVersions {
         this.transaction = transaction;
     }
 
-    /** Evaluates the argument of AS OF, and returns the catalog at that point.  */
+    /** Returns the catalog at the argument of AS OF. Each later binding of the statement gets the same version. */
     SchemaHistory.PastCatalog openVersion(Plan point, StatementContext context) {
+        return catalogsByPoint.computeIfAbsent(point, _ -> evaluatePoint(point, context));
+    }
+
+    private SchemaHistory.PastCatalog evaluatePoint(Plan point, StatementContext context) {
         Long value;
         try (PinnedSnapshot pin = session.database.acquireSnapshot(false)) {
             RowStream rows = session.services

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.api.SqlSession.StatementResult;
@@ -11,6 +12,7 @@ import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.QueryProfile;
+import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import java.util.HashSet;
@@ -40,6 +42,34 @@ final class UtilityExecutor {
         return command instanceof Command.Commit
                 || command instanceof Command.Rollback
                 || command instanceof Command.RollbackToSavepoint;
+    }
+
+    /** Throws 25001 if a statement that no rollback undoes precedes another. Statements on roles and databases may follow CREATE DATABASE. */
+    static void checkQueryString(List<SharedStatement> statements) {
+        String irreversibleTag = null;
+        for (SharedStatement statement : statements) {
+            Command.Utility command = statement.findUtility();
+            if (irreversibleTag != null
+                    && !(irreversibleTag.equals("CREATE DATABASE") && configuresDatabase(command))) {
+                throw new WharfException(
+                                SqlState.ACTIVE_SQL_TRANSACTION,
+                                irreversibleTag + " cannot run inside a transaction block")
+                        .withHint("A query string is one transaction. Send the statement on its own, or last.");
+            }
+            irreversibleTag = switch (command) {
+                case Command.CreateDatabase _ -> "CREATE DATABASE";
+                case Command.DropDatabase _ -> "DROP DATABASE";
+                case Command.DiscardAll _ -> "DISCARD ALL";
+                case null, default -> irreversibleTag;
+            };
+        }
+    }
+
+    private static boolean configuresDatabase(Command.@Nullable Utility command) {
+        return command instanceof AccessCommand
+                || command instanceof Command.CreateDatabase
+                || command instanceof Command.SetOwnerGroup
+                || command instanceof Command.SetHistoryRetention;
     }
 
     /** Returns null if {@code command} returns no rows. */
@@ -159,7 +189,13 @@ final class UtilityExecutor {
                 }
                 yield housekeeping.commandTag();
             }
-            default -> new ClusterCommands(session).executeCommand(command);
+            default -> {
+                String commandTag = new ClusterCommands(session).executeCommand(command);
+                if (endsTransaction) {
+                    transactions.commitTransaction();
+                }
+                yield commandTag;
+            }
         };
     }
 

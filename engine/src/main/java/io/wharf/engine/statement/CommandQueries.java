@@ -12,10 +12,15 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.ConstantChecker;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +31,13 @@ public final class CommandQueries {
     private final Command command;
     private final Supplier<PreparedQuery> mainQuery;
     private final Supplier<Optional<PointWrite>> pointWrite;
+    private final Supplier<Boolean> changesSettings;
     private volatile boolean constantsAreChecked;
 
     CommandQueries(Command command, List<SqlType> parameterTypes, QueryExecutor executor) {
         this.command = command;
         this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
+        this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config")));
         this.pointWrite = Suppliers.memoize(() -> command instanceof Write write
                 ? PointWrite.prepareWrite(write, parameterTypes, executor)
                 : Optional.empty());
@@ -106,6 +113,22 @@ public final class CommandQueries {
             }
             constantsAreChecked = true;
         }
+    }
+
+    public boolean changesSettings() {
+        return changesSettings.get();
+    }
+
+    /** Returns whether {@link #findMainPlan} calls a scalar function with one of {@code names}. */
+    public boolean callsFunction(Set<String> names) {
+        Plan plan = findMainPlan(command);
+        Predicate<Expression> isCall = part -> part instanceof Expression.Call call
+                && names.contains(call.function().name());
+        return plan != null
+                && Plans.containsNode(
+                        plan,
+                        node -> Plans.getExpressions(node).stream()
+                                .anyMatch(expression -> Expressions.anyMatch(expression, isCall)));
     }
 
     /** Returns the prepared form of {@link #findMainPlan}. */

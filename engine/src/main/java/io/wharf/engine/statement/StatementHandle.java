@@ -6,6 +6,7 @@ import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.SchemaHistory;
+import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
 import java.util.List;
@@ -53,6 +54,11 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     @Override
     public @Nullable List<ResultColumn> getResultColumns() {
         return resultColumns;
+    }
+
+    @Override
+    public boolean receivesCopyData() {
+        return plan.getCommand() instanceof Command.CopyFrom;
     }
 
     /** Returns the plan of the last binding, which may be stale. The class of its command never changes. */

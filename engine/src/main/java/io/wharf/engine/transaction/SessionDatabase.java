@@ -3,18 +3,29 @@ package io.wharf.engine.transaction;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.write.PointTransaction;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Workspace;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
 public final class SessionDatabase {
+    /** The errors that can arise after a commit was sent. */
+    private static final Set<SqlState> UNDECIDED_STATES = Set.of(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            SqlState.INTERNAL_ERROR,
+            SqlState.OUT_OF_MEMORY,
+            SqlState.DATA_CORRUPTED);
+
     private final Database database;
     private final WriteCombiners combiners;
     private long minVersion;
+    private boolean commitSent;
 
     public SessionDatabase(Database database, WriteCombiners combiners) {
         this.database = database;
@@ -32,6 +43,11 @@ public final class SessionDatabase {
         return pin;
     }
 
+    /** Makes each later snapshot of the session include every commit that was acknowledged before the call. */
+    void confirmHead() {
+        acquireSnapshot(true).close();
+    }
+
     public SchemaCatalog getCatalog(boolean confirmHead) {
         try (PinnedSnapshot pin = acquireSnapshot(confirmHead)) {
             return pin.getState().getCatalog();
@@ -39,7 +55,41 @@ public final class SessionDatabase {
     }
 
     public void commitWorkspace(Workspace workspace, Rebaser rebaser) {
-        observeVersion(database.commitTransaction(workspace, rebaser));
+        runCommit(() -> observeVersion(database.commitTransaction(workspace, rebaser)));
+    }
+
+    /** Runs {@code commit}, which has applied nothing if it throws a refusal. After any other failure, {@link #mayHaveCommitted} holds. */
+    public void runCommit(Runnable commit) {
+        var _ = tryCommit(() -> {
+            commit.run();
+            return true;
+        });
+    }
+
+    /** The flag is set in advance, because the handling of an Error may fail too. */
+    private boolean tryCommit(BooleanSupplier commit) {
+        boolean wasSent = commitSent;
+        commitSent = true;
+        try {
+            boolean applied = commit.getAsBoolean();
+            commitSent = wasSent || applied;
+            return applied;
+        } catch (WharfException e) {
+            commitSent = wasSent || UNDECIDED_STATES.contains(e.getSqlState());
+            throw e;
+        } catch (StoreUnavailableException e) {
+            commitSent = wasSent;
+            throw e;
+        }
+    }
+
+    /** Returns whether a commit was sent, and not refused, since {@link #acknowledgeCommit}. */
+    public boolean mayHaveCommitted() {
+        return commitSent;
+    }
+
+    public void acknowledgeCommit() {
+        commitSent = false;
     }
 
     /** Waits until this node has applied the session's commits, unless it cannot follow the log. */
@@ -53,9 +103,11 @@ public final class SessionDatabase {
 
     /** Returns false if {@link WriteCombiners} did not apply {@code transaction}. */
     boolean commitCombined(PointTransaction transaction) {
-        long version = combiners.commitStatements(database, transaction, minVersion);
-        observeVersion(version);
-        return version != WriteCombiners.NOT_COMBINED;
+        return tryCommit(() -> {
+            long version = combiners.commitStatements(database, transaction, minVersion);
+            observeVersion(version);
+            return version != WriteCombiners.NOT_COMBINED;
+        });
     }
 
     private void observeVersion(long version) {

@@ -17,6 +17,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Command.IsolationLevel;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
+import io.wharf.table.TableVersion;
 import io.wharf.table.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,8 +44,12 @@ public final class Transaction {
     private boolean readOnly;
 
     private @Nullable PinnedSnapshot pin;
-    /** Pins of earlier snapshots, which an open stream, a savepoint or an uploaded file may still need. */
-    private final List<PinnedSnapshot> olderPins = new ArrayList<>(0);
+    /** Whether a logged statement, a savepoint or an uploaded file may need {@link #pin} after the next snapshot is taken. */
+    private boolean pinIsReferenced;
+
+    private final OlderSnapshots olderSnapshots = new OlderSnapshots();
+    /** The changes at each savepoint, outermost first. */
+    private final List<@Nullable Workspace> savedChanges = new ArrayList<>(0);
 
     private final Map<Long, PinnedSnapshot> pastPins = new HashMap<>(0);
 
@@ -57,8 +62,8 @@ public final class Transaction {
     private boolean stagedAccessEdit;
     private @Nullable Workspace workspace;
     private @Nullable WriteReservation reservation;
-    /** By table id, the committed state in which the transaction first read the table. */
-    private final Map<Long, DatabaseState> firstReadStates = new HashMap<>(0);
+    /** By table id, the committed version that the transaction first read. */
+    private final Map<Long, TableVersion> firstReadVersions = new HashMap<>(0);
 
     private final TransactionLog log = new TransactionLog();
     private boolean inBlock;
@@ -135,6 +140,8 @@ public final class Transaction {
     }
 
     public void logQuery(LoggedQuery query) {
+        query.recordVersions(getWorkspace());
+        pinIsReferenced = true;
         log.addQuery(query, getBase());
     }
 
@@ -163,11 +170,20 @@ public final class Transaction {
     public SchemaCatalog peekCatalog(boolean confirmHead) {
         return pin == null
                 ? database.getCatalog(confirmHead || settings.getValues().hasStrongReads())
-                : getStatementSnapshot(confirmHead).getCatalog();
+                : takeSnapshot(confirmHead).getCatalog();
     }
 
     /** Returns the snapshot of a statement that starts now, with the transaction's own changes. */
-    public DatabaseSnapshot getStatementSnapshot(boolean confirmHead) {
+    public DatabaseSnapshot getStatementSnapshot(boolean endsTransaction) {
+        return takeSnapshot(sharesSnapshotWithWrites(endsTransaction));
+    }
+
+    /** A later write cannot confirm a fixed snapshot, so the statement that takes the snapshot does. */
+    private boolean sharesSnapshotWithWrites(boolean endsTransaction) {
+        return !endsTransaction && !readOnly && isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) > 0;
+    }
+
+    private DatabaseSnapshot takeSnapshot(boolean confirmHead) {
         snapshotReused = !canAdvanceSnapshot();
         if (canAdvanceSnapshot()) {
             advanceSnapshot(confirmHead || settings.getValues().hasStrongReads());
@@ -189,7 +205,10 @@ public final class Transaction {
     }
 
     private void recordReads(BoundPlan plan, DatabaseState state) {
-        plan.getBoundStatement().readTableIds().forEach(tableId -> firstReadStates.putIfAbsent(tableId, state));
+        plan.getBoundStatement()
+                .readTableIds()
+                .forEach(tableId ->
+                        firstReadVersions.computeIfAbsent(tableId, _ -> TableVersion.findVersion(state, tableId)));
     }
 
     /** Keeps the current snapshot pinned until {@link #releaseStream} or the end of the transaction. */
@@ -207,16 +226,27 @@ public final class Transaction {
         boolean accessEdit = statement.getPlan().getCommand() instanceof AccessEdit;
         stagedOnlyAccessEdits &= accessEdit;
         stagedAccessEdit |= accessEdit;
+        disableCatchUpForSettings(statement);
         try {
-            boolean combinable = endsTransaction && workspace == null && isCombinable(List.of(statement));
+            boolean combinable =
+                    endsTransaction && workspace == null && !statement.isBatch() && isCombinable(List.of(statement));
             if (combinable && commitCombined(statement)) {
                 return;
             }
             long startNanos = System.nanoTime();
-            Workspace changed = runStatement(statement, combinable || !statement.isSmall());
+            Workspace changed = runStatement(
+                    statement,
+                    combinable
+                            || !statement.isSmall()
+                            || hasBulkWrite
+                            || !log.isEnabled()
+                            || sharesSnapshotWithWrites(endsTransaction));
+            // The run may have bound another plan.
+            disableCatchUpForSettings(statement);
             log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
             hasBulkWrite |= !statement.isSmall()
                     && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
+            pinIsReferenced |= workspace == null || log.isEnabled() || !statement.isSmall();
             workspace = changed;
         } finally {
             recordReads(statement.getPlan());
@@ -227,16 +257,29 @@ public final class Transaction {
         }
     }
 
-    /** Returns the changes so far, for {@link #restoreChanges}. */
-    @Nullable
-    Workspace saveChanges() {
-        log.fixResults();
-        return workspace;
+    /** Later statements keep the settings with which they started, so another run could not pass a new value to them. */
+    private void disableCatchUpForSettings(WriteStatement statement) {
+        if (statement.getPlan().getQueries().changesSettings()) {
+            disableCatchUp("called set_config in a write");
+        }
     }
 
-    void restoreChanges(@Nullable Workspace changes, boolean wasReadOnly) {
+    /** Adds a savepoint with the changes so far. */
+    void saveChanges() {
+        log.fixResults();
+        pinIsReferenced = true;
+        savedChanges.add(workspace);
+    }
+
+    /** Forgets the savepoints from {@code firstIndex} on. */
+    void releaseSavepoints(int firstIndex) {
+        savedChanges.subList(firstIndex, savedChanges.size()).clear();
+    }
+
+    void restoreChanges(int savepointIndex, boolean wasReadOnly) {
         disableCatchUp("rolled back to a savepoint");
-        workspace = changes;
+        releaseSavepoints(savepointIndex + 1);
+        workspace = savedChanges.get(savepointIndex);
         readOnly = wasReadOnly;
     }
 
@@ -244,6 +287,11 @@ public final class Transaction {
         committing = true;
         if (workspace == null || !workspace.hasChanges()) {
             return;
+        }
+        log.getWrites().forEach(WriteStatement::checkCurrentRoles);
+        if (!hasBulkWrite && workspace.isBulk()) {
+            // While its files are announced, the transaction may run again on this node's head.
+            database.confirmHead();
         }
         if (!triedCombining && isCombinable(log.getWrites()) && log.allowsRerun()) {
             log.getWrites().forEach(WriteStatement::resumeStatement);
@@ -272,8 +320,9 @@ public final class Transaction {
         pastPins.values().forEach(PinnedSnapshot::close);
         pastPins.clear();
         log.disableLog("has ended");
-        firstReadStates.clear();
-        releaseOlderPins();
+        firstReadVersions.clear();
+        savedChanges.clear();
+        olderSnapshots.releasePins();
         if (pin != null) {
             pin.close();
             pin = null;
@@ -313,12 +362,24 @@ public final class Transaction {
             // A streamed COPY only inserts, so a run on the newer snapshot would meet the same live key.
             throw conflict.getCause() instanceof WharfException cause ? cause : conflict;
         }
+        pinIsReferenced = true;
         Workspace caughtUp = translateErrors(() -> log.catchUp(newer, conflict, committing), restarts);
+        if (stagedAccessEdit && !restarts) {
+            requireSameDrops(changes, caughtUp);
+        }
         if (restarts) {
-            firstReadStates.clear();
+            firstReadVersions.clear();
             log.getWrites().forEach(statement -> recordReads(statement.getPlan(), newer));
         }
         return addReads(caughtUp);
+    }
+
+    /** DROP OWNED finds its relations in each run. Throws 40001 if {@code caughtUp} drops one that {@code changes} did not. */
+    private static void requireSameDrops(Workspace changes, Workspace caughtUp) {
+        if (!changes.listDroppedIds().containsAll(caughtUp.listDroppedIds())) {
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
+        }
     }
 
     /** An error of a statement that has succeeded before is a conflict. After a restart, only a changed result type is. */
@@ -338,59 +399,89 @@ public final class Transaction {
 
     private boolean commitCombined(WriteStatement statement) {
         triedCombining = true;
-        if (settings.getValues().hasStrongReads()) {
-            database.acquireSnapshot(true).close();
+        PointTransaction transaction = new PointTransaction(List.of(statement), null, statement::runStatement);
+        if (!settings.getValues().hasStrongReads()) {
+            if (database.commitCombined(transaction)) {
+                return true;
+            }
+            if (!statement.needsHeadConfirmation() || statement.getOutcome().rowCount() == 0) {
+                return false;
+            }
         }
-        return database.commitCombined(new PointTransaction(List.of(statement), null, statement::runStatement));
+        database.confirmHead();
+        statement.markHeadConfirmed();
+        return database.commitCombined(transaction);
     }
 
     /**
-     * The owner validates a statement that changes rows, but nobody validates one that finds no row or a duplicate key.
-     * Such an outcome therefore counts only on a confirmed head, unless the snapshot is already fixed.
+     * The owner validates the keys whose rows a statement changes, but neither the other listed keys nor an error.
+     * Such an outcome therefore counts only on a confirmed head.
      */
     private Workspace runStatement(WriteStatement statement, boolean confirmHead) {
         if (!canAdvanceSnapshot()) {
+            statement.markHeadConfirmed();
             return statement.runStatement(getWorkspace());
         }
         if (!confirmHead && !settings.getValues().hasStrongReads()) {
             advanceSnapshot(false);
             try {
                 Workspace changed = statement.runStatement(getWorkspace());
-                if (statement.hasChangedRows()) {
+                if (!statement.needsHeadConfirmation()) {
                     return changed;
                 }
             } catch (WharfException e) {
-                if (e.getSqlState() != SqlState.UNIQUE_VIOLATION) {
+                if (!STATEMENT_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
                     throw e;
                 }
             }
         }
         advanceSnapshot(true);
+        statement.markHeadConfirmed();
         return statement.runStatement(getWorkspace());
     }
 
     private void advanceSnapshot(boolean confirmHead) {
         PinnedSnapshot newPin = database.acquireSnapshot(confirmHead);
+        boolean retainsTooMuch = false;
         if (pin != null && pin.getState() == newPin.getState()) {
             newPin.close();
         } else {
             if (pin != null) {
-                olderPins.add(pin);
+                retainsTooMuch =
+                        workspace == null || olderSnapshots.exceedsHeapLimit(pin.getState(), newPin.getState());
+                if (pinIsReferenced || openStreamCount > 0) {
+                    olderSnapshots.retainPin(pin);
+                } else {
+                    pin.close();
+                }
             }
             pin = newPin;
+            pinIsReferenced = false;
         }
         if (workspace == null) {
             if (openStreamCount == 0) {
-                releaseOlderPins();
+                olderSnapshots.releasePins();
             }
         } else if (workspace.getBase() != getBase()) {
-            workspace = rebaseChanges(workspace.guardDiscardedData(firstReadStates, true), getBase(), false);
+            workspace = rebaseChanges(workspace.guardDiscardedData(firstReadVersions, true), getBase(), false);
+        }
+        if (retainsTooMuch) {
+            log.releaseSnapshots();
+            savedChanges.replaceAll(this::rebaseSavedChanges);
         }
     }
 
-    private void releaseOlderPins() {
-        olderPins.forEach(PinnedSnapshot::close);
-        olderPins.clear();
+    /** Changes that conflict stay as they are, and fail after a rollback to their savepoint. */
+    private @Nullable Workspace rebaseSavedChanges(@Nullable Workspace changes) {
+        if (changes == null) {
+            return null;
+        }
+        pinIsReferenced = true;
+        try {
+            return changes.guardDiscardedData(firstReadVersions, true).rebase(getBase());
+        } catch (WharfException _) {
+            return changes;
+        }
     }
 
     private DatabaseState getBase() {
@@ -404,9 +495,9 @@ public final class Transaction {
     /** Adds the tables that must be unchanged at the commit. An autocommit DROP or TRUNCATE has none, so it cannot starve. */
     private Workspace addReads(Workspace changes) {
         Workspace result = changes.guardDiscardedData(
-                firstReadStates, !isImplicitWriteBatch() || log.getWrites().size() > 1);
+                firstReadVersions, !isImplicitWriteBatch() || log.getWrites().size() > 1);
         if (isolationLevel == IsolationLevel.SERIALIZABLE) {
-            for (long tableId : firstReadStates.keySet()) {
+            for (long tableId : firstReadVersions.keySet()) {
                 result = result.recordRead(tableId);
             }
         }

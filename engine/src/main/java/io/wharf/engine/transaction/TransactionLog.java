@@ -27,6 +27,7 @@ final class TransactionLog {
     private static final int MAX_LEADING_QUERY_COUNT = 32;
 
     private static final int MAX_KEPT_SMALL_RUN_COUNT = 100;
+    private static final int MAX_RETAINED_BULK_RUN_COUNT = 4;
 
     /** Rounds that take this long in all, and several times as long as the transaction, do not converge. */
     private static final Duration MIN_CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
@@ -100,6 +101,17 @@ final class TransactionLog {
             writes.forEach(statement -> statement.getReservation().releaseAll());
             writes.clear();
             statements.clear();
+        }
+    }
+
+    /** Drops the references to the snapshots of all but the last bulk writes. The other statements then catch up by running again. */
+    void releaseSnapshots() {
+        int bulkRunCount = 0;
+        for (LoggedStatement statement : statements.reversed()) {
+            if (!(statement instanceof LoggedWrite write && write.hasBulkRun())
+                    || ++bulkRunCount > MAX_RETAINED_BULK_RUN_COUNT) {
+                statement.releaseSnapshot();
+            }
         }
     }
 

@@ -5,7 +5,6 @@ import io.wharf.common.WharfException;
 import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.sql.command.Command;
-import io.wharf.table.Workspace;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,17 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's transaction states for one session: implicit transactions, blocks, failed blocks and savepoints. */
 public final class TransactionManager {
-    private record Savepoint(
-            String name,
-            @Nullable Workspace changes,
-            boolean readOnly,
-            SessionSettings.State settings,
-            Runnable rollbackAction) {}
+    private record Savepoint(String name, boolean readOnly, SessionSettings.State settings, Runnable rollbackAction) {}
 
     /** Learns how each transaction ends. */
     public interface Listener {
         /** Runs while the snapshot is still pinned. An exception rolls the transaction back. */
         void prepareCommit();
+
+        /** Runs after the changes to the database have committed. */
+        void commitClusterChanges();
 
         void finishTransaction(boolean committed);
 
@@ -92,6 +89,7 @@ public final class TransactionManager {
         try {
             listener.prepareCommit();
             transaction.commitChanges();
+            listener.commitClusterChanges();
             committed = true;
         } finally {
             finishTransaction(committed);
@@ -117,17 +115,15 @@ public final class TransactionManager {
     public void createSavepoint(String name) {
         requireBlock("SAVEPOINT");
         Transaction current = getTransaction();
-        savepoints.add(new Savepoint(
-                name,
-                current.saveChanges(),
-                current.isReadOnly(),
-                settings.getState(),
-                listener.createRollbackAction()));
+        current.saveChanges();
+        savepoints.add(new Savepoint(name, current.isReadOnly(), settings.getState(), listener.createRollbackAction()));
     }
 
     public void releaseSavepoint(String name) {
         requireBlock("RELEASE SAVEPOINT");
-        savepoints.subList(findSavepointIndex(name), savepoints.size()).clear();
+        int index = findSavepointIndex(name);
+        getTransaction().releaseSavepoints(index);
+        savepoints.subList(index, savepoints.size()).clear();
     }
 
     public void rollbackToSavepoint(String name) {
@@ -136,7 +132,7 @@ public final class TransactionManager {
         Savepoint savepoint = savepoints.getLast();
         savepoint.rollbackAction().run();
         status = TransactionStatus.IN_TRANSACTION;
-        getTransaction().restoreChanges(savepoint.changes(), savepoint.readOnly());
+        getTransaction().restoreChanges(savepoints.size() - 1, savepoint.readOnly());
         settings.restoreState(savepoint.settings());
     }
 

@@ -14,13 +14,16 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.TableVersion;
 import io.wharf.table.Workspace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query of an open transaction. It passes its rows on, and keeps a small result to compare it with that of a later run. */
@@ -33,7 +36,10 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     private final WriteAdmission admission;
     private RowStream source;
     private final Deque<RowBatch> unsentBatches = new ArrayDeque<>(0);
-    private final DatabaseSnapshot snapshot;
+    private @Nullable DatabaseSnapshot snapshot;
+    /** The versions of the tables that the result stems from, or null if the transaction had changed one of them. */
+    private @Nullable List<TableVersion> tableVersions;
+
     private final List<RowBatch> keptBatches = new ArrayList<>(1);
     private long sizeBytes;
     private boolean exhausted;
@@ -80,6 +86,26 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
         source = () -> null;
     }
 
+    /** {@code workspace} has the snapshot on which the result is valid. */
+    public void recordVersions(Workspace workspace) {
+        tableVersions = findVersions(workspace);
+    }
+
+    private @Nullable List<TableVersion> findVersions(Workspace workspace) {
+        Set<Long> tableIds = plan.getBoundStatement().readTableIds();
+        return tableIds.stream().anyMatch(workspace::changesTable)
+                ? null
+                : tableIds.stream()
+                        .flatMap(tableId -> Stream.ofNullable(TableVersion.findVersion(workspace.getBase(), tableId)))
+                        .toList();
+    }
+
+    @Override
+    public void releaseSnapshot() {
+        snapshot = null;
+        change = null;
+    }
+
     @Override
     public void fixResult() {
         sent = true;
@@ -88,6 +114,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
         scope.resumeStatement();
+        scope.checkCurrentRoles();
         Plan query = PlanInliner.inlineSubplans(Objects.requireNonNull(CommandQueries.findMainPlan(plan.getCommand())));
         if (catalogChanged
                 && !scope.bindPlan(before.getSnapshot().getCatalog())
@@ -95,14 +122,19 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
                         .equals(plan.getCommand())) {
             throw createConflict();
         }
+        boolean hasUntracedChange = change == null
+                && snapshot == null
+                && (tableVersions == null || !tableVersions.equals(findVersions(before)));
+        recordVersions(before);
         if (change == null) {
             change = new SnapshotChange(
-                    query, snapshot, new PlanRunner(executor, scope::createContext), admission.createReservation());
+                    query,
+                    Objects.requireNonNullElse(snapshot, before.getSnapshot()),
+                    new PlanRunner(executor, scope::createContext),
+                    admission.createReservation());
         }
         change.advanceTo(before.getSnapshot());
-        if (!change.affectsPlan(query)
-                && !(catalogChanged
-                        && !plan.getBoundStatement().inputRelationNames().isEmpty())) {
+        if (!hasUntracedChange && !change.affectsPlan(query) && !UntracedInputs.mayAffectPlan(plan, catalogChanged)) {
             return before;
         }
         if (!isKept() || Plans.isVolatile(query)) {
@@ -127,6 +159,9 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
             batch = source.readBatch();
         } catch (RuntimeException e) {
             close();
+            source = () -> {
+                throw e;
+            };
             throw e;
         }
         if (batch == null) {

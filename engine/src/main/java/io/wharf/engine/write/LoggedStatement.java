@@ -13,6 +13,9 @@ public interface LoggedStatement {
      */
     Workspace catchUp(Workspace before, boolean catalogChanged);
 
+    /** Drops the references to the snapshot of the last run, which keep its in-memory rows on the heap. */
+    void releaseSnapshot();
+
     /** Treats the current result as sent. */
     void fixResult();
 

@@ -69,6 +69,20 @@ public final class LoggedWrite implements LoggedStatement {
         slowRerunCount = 0;
     }
 
+    /** Returns whether the statement is a bulk write that keeps its last run. */
+    public boolean hasBulkRun() {
+        return run != null
+                && !statement.isSmall()
+                && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
+    }
+
+    @Override
+    public void releaseSnapshot() {
+        run = null;
+        recomputation = null;
+        statement.releaseSnapshot();
+    }
+
     @Override
     public void fixResult() {
         WriteOutcome _ = statement.reportOutcome();
@@ -77,6 +91,7 @@ public final class LoggedWrite implements LoggedStatement {
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
         statement.resumeStatement();
+        statement.checkCurrentRoles();
         boolean rebound =
                 catalogChanged && statement.rebindPlan(before.getSnapshot().getCatalog());
         Command command = statement.getPlan().getCommand();
@@ -92,6 +107,9 @@ public final class LoggedWrite implements LoggedStatement {
                 || statement.isBatch()
                 || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
             return rerunStatement(before, () -> null, "uses an altered relation");
+        }
+        if (UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged)) {
+            return rerunStatement(before, () -> null, "reads a system view or the catalog");
         }
         SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;

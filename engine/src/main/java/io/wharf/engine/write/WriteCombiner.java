@@ -209,7 +209,7 @@ final class WriteCombiner {
             }
             Workspace changed = request.transaction.runner().apply(workspace);
             WriteStatement last = request.transaction.statements().getLast();
-            request.staged = last.isReported() || last.getOutcome().rowCount() > 0;
+            request.staged = last.isReported() || (last.getOutcome().rowCount() > 0 && !last.needsHeadConfirmation());
             return request.staged ? changed : workspace;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError _) {
             request.staged = false;

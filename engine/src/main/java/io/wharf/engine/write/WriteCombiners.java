@@ -38,8 +38,8 @@ public final class WriteCombiners {
      * Runs the statements of {@code transaction}, for which {@link #canCombine} holds, on a snapshot at or after {@code minVersion}, and
      * commits all of them or none. An overload of their table is error 53000.
      *
-     * @return the commit's version, or {@link #NOT_COMBINED} if they waited too long, or one failed or unexpectedly
-     *     changed no row. Such an outcome may rest on a stale snapshot or on uncommitted rows, so the caller runs the
+     * @return the commit's version, or {@link #NOT_COMBINED} if they waited too long, or one failed or left a listed row
+     *     unchanged. Such an outcome may rest on a stale snapshot or on uncommitted rows, so the caller runs the
      *     statements on their own
      */
     public long commitStatements(Database database, PointTransaction transaction, long minVersion) {

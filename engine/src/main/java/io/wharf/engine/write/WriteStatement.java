@@ -45,6 +45,7 @@ public final class WriteStatement {
     private BoundPlan plan;
     private @Nullable WriteOutcome outcome;
     private boolean reported;
+    private boolean headConfirmed;
     private @Nullable SnapshotChange snapshotChange;
     private @Nullable WharfException lastError;
     private @Nullable StatementBatch batch;
@@ -104,9 +105,23 @@ public final class WriteStatement {
         return copyInput == null ? findPointRowCount().isPresent() : copyInput.isFullyBuffered();
     }
 
-    /** Returns whether the last run changed a row; for a batch, whether each execution did. */
-    public boolean hasChangedRows() {
-        return getOutcome().rowCount() >= (batch == null ? 1 : batch.getExecutionCount());
+    /** Notes that the snapshot of each later run includes every commit that the statement must see. */
+    public void markHeadConfirmed() {
+        headConfirmed = true;
+    }
+
+    /**
+     * Returns whether the last run left a listed row or key unchanged, on a snapshot that may be stale. The owner validates
+     * only the changed ones.
+     */
+    public boolean needsHeadConfirmation() {
+        if (headConfirmed || outcome == null) {
+            return false;
+        }
+        int listedRowCount = sourceRows != null
+                ? sourceRows.getRowCount()
+                : findPointRowCount().orElse(0);
+        return outcome.rowCount() < listedRowCount;
     }
 
     /** Frees the rows that make another run of a point write cheaper. */
@@ -115,6 +130,10 @@ public final class WriteStatement {
         if (batch != null) {
             batch.releaseRows();
         }
+    }
+
+    void releaseSnapshot() {
+        snapshotChange = null;
     }
 
     /** Returns the most rows that the statement changes, or empty if it is no point write. */
@@ -154,7 +173,7 @@ public final class WriteStatement {
         return scope;
     }
 
-    boolean isBatch() {
+    public boolean isBatch() {
         return batch != null;
     }
 
@@ -164,6 +183,11 @@ public final class WriteStatement {
             batch.resumeExecutions();
         }
         scope.resumeStatement();
+    }
+
+    /** See {@link StatementScope#checkCurrentRoles}. */
+    public void checkCurrentRoles() {
+        scope.checkCurrentRoles();
     }
 
     boolean isReported() {
@@ -260,7 +284,7 @@ public final class WriteStatement {
             plan = newPlan;
             return true;
         }
-        return !plan.getBoundStatement().inputRelationNames().isEmpty();
+        return false;
     }
 
     /** {@code snapshot} is that of the last run of {@code write}. */

@@ -1,5 +1,7 @@
 package io.wharf.sql.plan;
 
+import io.wharf.data.TypeKind;
+import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.Volatility;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +14,21 @@ public final class Determinism {
     private static final Set<String> PEER_INSENSITIVE_FUNCTIONS =
             Set.of("rank", "dense_rank", "percent_rank", "cume_dist", "count", "sum", "avg", "min", "max");
 
+    /** The aggregates whose result does not depend on the order of their rows. */
+    private static final Set<String> ORDER_INSENSITIVE_AGGREGATES = Set.of(
+            "count",
+            "min",
+            "max",
+            "bool_and",
+            "bool_or",
+            "every",
+            "bit_and",
+            "bit_or",
+            "bit_xor",
+            "grouping",
+            "percentile_cont",
+            "percentile_disc");
+
     private Determinism() {}
 
     public static boolean isDeterministic(Plan plan) {
@@ -22,11 +39,16 @@ public final class Determinism {
     public static boolean isArbitrary(Plan node) {
         return switch (node) {
             case Plan.InputRelation _ -> true;
+            // A catch-up keeps the value of an aggregate without groups, but may compute a group several times.
+            case Plan.Aggregate aggregate ->
+                !aggregate.keys().isEmpty()
+                        && !aggregate.calls().stream().allMatch(call -> ignoresInputOrder(aggregate, call));
             case Plan.Limit limit -> !hasTotalOrder(limit.input(), limit.outputs());
             case Plan.DistinctOn distinct -> !identifiesRow(distinct.input(), distinct.keys(), distinct.orderBy());
             case Plan.Window window ->
                 window.calls().stream()
                         .anyMatch(call -> (call.frame().unit() == WindowCall.FrameUnit.ROWS
+                                        || sumsFloats(call.function())
                                         || !PEER_INSENSITIVE_FUNCTIONS.contains(
                                                 call.function().name()))
                                 && !identifiesRow(window.input(), call.partitionBy(), call.orderBy()));
@@ -34,6 +56,27 @@ public final class Determinism {
                 Plans.getExpressions(node).stream()
                         .anyMatch(expression -> Expressions.getVolatility(expression) == Volatility.VOLATILE);
         };
+    }
+
+    private static boolean ignoresInputOrder(Plan.Aggregate aggregate, Plan.AggregateCall call) {
+        return ORDER_INSENSITIVE_AGGREGATES.contains(call.function().name())
+                || (isSum(call.function()) && !sumsFloats(call.function()))
+                || (!call.orderBy().isEmpty()
+                        && (call.orderBy().stream()
+                                        .map(SortKey::symbol)
+                                        .toList()
+                                        .containsAll(call.arguments())
+                                || identifiesRow(aggregate.input(), aggregate.keys(), call.orderBy())));
+    }
+
+    private static boolean isSum(AggregateFunction function) {
+        return function.name().equals("sum") || function.name().equals("avg");
+    }
+
+    private static boolean sumsFloats(AggregateFunction function) {
+        return isSum(function)
+                && Set.of(TypeKind.REAL, TypeKind.DOUBLE)
+                        .contains(function.resultType().kind());
     }
 
     /** Returns whether {@code plan} is sorted so that tied rows agree on {@code symbols}. */

@@ -1,0 +1,49 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.table.DatabaseState;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that a READ COMMITTED block does not keep flushed rows on the heap. */
+class OlderSnapshotTest extends EngineTestBase {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM events WHERE id = 0",
+                "INSERT INTO progress VALUES (1)",
+                "INSERT INTO progress SELECT min(id) FROM accounts",
+                "SELECT 1; SAVEPOINT s"
+            })
+    void releasesEarlierSnapshotsAndStillCatchesUp(String sql) {
+        local.execute("CREATE TABLE events (id int, payload text); CREATE TABLE progress (id int)");
+        TestSession job = openSession(0);
+        job.execute("SET read_consistency = strong; SET enable_local_executor = off");
+        job.execute("BEGIN ISOLATION LEVEL READ COMMITTED; UPDATE accounts SET balance = balance + 1");
+        WeakReference<DatabaseState> firstState = runBesideIngest(job, sql);
+        for (int round = 0; round < 16; round++) {
+            var _ = runBesideIngest(job, sql);
+        }
+        await().atMost(Duration.ofSeconds(30)).until(() -> {
+            System.gc();
+            return firstState.refersTo(null);
+        });
+        local.execute("UPDATE accounts SET balance = balance + 10");
+        job.execute("COMMIT");
+        assertThat(readAccounts()).containsExactly("1|111", "2|211");
+    }
+
+    private WeakReference<DatabaseState> runBesideIngest(TestSession job, String sql) {
+        local.execute("INSERT INTO events SELECT g, repeat('x', 1000) FROM generate_series(1, 1000) g");
+        job.execute(sql);
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, false)) {
+            cluster.compactTables(databaseName);
+            return new WeakReference<>(pin.getState());
+        }
+    }
+}
