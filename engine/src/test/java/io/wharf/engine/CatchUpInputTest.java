@@ -125,7 +125,7 @@ class CatchUpInputTest extends AccessTestBase {
         var secrets = member.executeWithheld("TABLE secrets");
         local.execute(expandNames("REVOKE :first FROM :third"));
         local.execute(CONFLICTING_WRITE + "; INSERT INTO secrets VALUES (1)");
-        member.expectError("COMMIT", "42501");
+        assertThat(member.expectError("COMMIT", "40001")).hasMessageContaining("permission denied");
         assertThat(secrets.get().rows()).isEmpty();
     }
 }

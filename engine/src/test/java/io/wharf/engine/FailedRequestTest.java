@@ -12,7 +12,7 @@ class FailedRequestTest extends AccessTestBase {
     @ValueSource(strings = {"", "WITH HOLD"})
     void failedCursorReportsNoEndOfRows(String holdClause) {
         local.execute(
-                "BEGIN; DECLARE c CURSOR %s FOR SELECT 1 / (g - 2000000) FROM generate_series(1, 3000000) g; SAVEPOINT s"
+                "BEGIN; DECLARE c CURSOR %s FOR SELECT 1 / (g - 2900000), md5(g::text) FROM generate_series(1, 3000000) g; SAVEPOINT s"
                         .formatted(holdClause));
         local.expectError("MOVE ALL c", "22012");
         local.expectError("ROLLBACK TO s; FETCH 1 c", "55000");

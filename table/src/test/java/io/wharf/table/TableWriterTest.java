@@ -13,7 +13,10 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.TableWriter.RepeatedKeyPolicy;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -151,11 +154,18 @@ class TableWriterTest {
     }
 
     @Test
-    void rowsDeletedByTheirOwnTransactionDoNotTravel() {
+    void onlyKeysOfRowsDeletedByTheirOwnTransactionTravel() {
         Workspace workspace = insertRows(database.beginTransaction(), createRows(LongStream.range(0, 100)));
         workspace = insertRows(workspace, createRows(LongStream.of(500)));
-        assertThat(deleteKeys(workspace, LongStream.range(0, 501)).toChanges().getWritesList())
-                .isEmpty();
+        TableWrite write =
+                deleteKeys(workspace, LongStream.range(0, 501)).toChanges().getWrites(0);
+        assertThat(write.getInlineRows().size()).isZero();
+        assertThat(write.getFilesCount()
+                        + write.getDeleteFilesCount()
+                        + RowIdSet.decodeSet(write.getDeletedRowIds()).size())
+                .isZero();
+        assertThat(RowBatchEncoding.readRowCount(write.getAbsentKeys())).isEqualTo(1);
+        assertThat(write.getHasUnlistedAbsentKeys()).isTrue();
     }
 
     @Test
