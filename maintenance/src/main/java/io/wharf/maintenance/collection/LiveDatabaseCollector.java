@@ -1,6 +1,7 @@
 package io.wharf.maintenance.collection;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
@@ -42,6 +43,8 @@ final class LiveDatabaseCollector implements Collector {
     /** How often a database without commits or garbage is searched for abandoned uploads. */
     private static final Duration SETTLED_INTERVAL = Duration.ofHours(1);
 
+    private static final Duration MIN_UPLOAD_CHECK_INTERVAL = Duration.ofSeconds(10);
+
     /** All objects are listed once in this many retention periods, to find uploads that outlasted their lease. */
     private static final int FULL_LISTING_FACTOR = 30;
 
@@ -73,6 +76,7 @@ final class LiveDatabaseCollector implements Collector {
     private long listedCheckpointVersion;
     private Set<String> currentChunkKeys = Set.of();
     private long nextRoundNanos;
+    private long listedAtNanos;
     private long nextFullListingNanos;
 
     // As of the last complete round. Any other object that is not marked dead was uploaded after its lease's
@@ -92,7 +96,17 @@ final class LiveDatabaseCollector implements Collector {
 
     @Override
     public boolean isDue(long latestVersion) {
-        return latestVersion > horizonVersion || ticker.read() - nextRoundNanos >= 0;
+        return latestVersion > horizonVersion || ticker.read() - nextRoundNanos >= 0 || hasNewUploads();
+    }
+
+    /** A bulk write that fails leaves objects, but no commit. This finds them with one request, and without loading the database. */
+    private boolean hasNewUploads() {
+        if (ticker.read() - listedAtNanos
+                < Comparators.max(retention, MIN_UPLOAD_CHECK_INTERVAL).toNanos()) {
+            return false;
+        }
+        listedAtNanos = ticker.read();
+        return !listCandidates(log.getDataPrefix(), horizonVersion).isEmpty();
     }
 
     @Override
@@ -105,6 +119,7 @@ final class LiveDatabaseCollector implements Collector {
             expiredVersion = versionSamples.removeFirst().checkpointVersion();
         }
         nextRoundNanos = ticker.read() + retention.toNanos() / 2;
+        listedAtNanos = ticker.read();
     }
 
     @Override
@@ -251,6 +266,11 @@ final class LiveDatabaseCollector implements Collector {
             } else {
                 hasUndecidedUploads = true;
             }
+        }
+        long headVersion = head.getVersion();
+        if (candidates.stream().anyMatch(key -> getKeyVersion(key) == headVersion)) {
+            // Only a lease below the head can be revoked, so an idle database needs an entry. This one revokes nothing.
+            var _ = database.revokeUploads(RevokedUploads.getDefaultInstance());
         }
         firstValidLeaseVersion = UploadLeases.getFirstValidVersion(revokedBeforeListing);
         referencedObjects.clearReleasedKeys();
