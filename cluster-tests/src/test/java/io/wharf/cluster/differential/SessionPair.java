@@ -27,6 +27,7 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
 
     private static final Pattern CURSOR_MOVEMENT = Pattern.compile("(?is)(?:fetch|move)\\b.*\\s(\\S+)");
 
+    private static final Pattern WRITE = Pattern.compile("(?is)(insert|update|merge|copy|commit|create.*\\bselect)\\b");
     private static final Result SKIPPED = new Result(Verdict.SKIPPED, "");
 
     record Result(Verdict verdict, String description) {}
@@ -76,6 +77,15 @@ record SessionPair(Connection postgres, Connection wharf) implements AutoCloseab
     Verdict compareStatement(String sql) throws SQLException, IOException {
         return compareStep(new Step(sql, connection -> Probes.runStatement(connection, sql)))
                 .verdict();
+    }
+
+    /** Moves the rows that {@code step} may have committed from Wharf's tails into files. */
+    void flushWrittenRows(Step step) throws SQLException {
+        if (isOpen()
+                && getTransactionState(wharf) == TransactionState.IDLE
+                && WRITE.matcher(step.text()).lookingAt()) {
+            TestCluster.executeSql(wharf, "VACUUM FULL");
+        }
     }
 
     /** Returns whether both databases now hold only an empty schema public. */

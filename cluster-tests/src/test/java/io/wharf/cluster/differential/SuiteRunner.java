@@ -3,6 +3,7 @@ package io.wharf.cluster.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.bench.harness.PostgresServer;
 import io.wharf.cluster.differential.SessionPair.Result;
 import io.wharf.cluster.harness.Programs;
@@ -135,10 +136,10 @@ class SuiteRunner {
             String databaseName = emptyName == null ? createDatabases() : emptyName;
             try (SessionPair sessions = openSessions(databaseName, variant)) {
                 for (Step step : format.readSetupSteps(file)) {
-                    sessions.compareStep(step);
+                    runStep(sessions, step);
                 }
                 for (Step step : format.readSteps(file)) {
-                    results.add(sessions.compareStep(step));
+                    results.add(runStep(sessions, step));
                 }
             }
             try (SessionPair sessions = openSessions(databaseName, variant)) {
@@ -152,6 +153,15 @@ class SuiteRunner {
             restartUnusableNode();
         }
         return results;
+    }
+
+    @CanIgnoreReturnValue
+    private static Result runStep(SessionPair sessions, Step step) throws SQLException, IOException {
+        Result result = sessions.compareStep(step);
+        if (Boolean.getBoolean("wharf.suites.flush") && result.verdict() == Verdict.SAME) {
+            sessions.flushWrittenRows(step);
+        }
+        return result;
     }
 
     private String createDatabases() throws SQLException {

@@ -55,7 +55,11 @@ final class AggregatePrinter {
                     call.symbol(),
                     call.function(),
                     form,
-                    printArguments(call.arguments(), aggregate.input(), call.distinct()),
+                    call.function().name().equals("grouping")
+                            ? call.arguments().stream()
+                                    .map(ExpressionPrinter::printSymbol)
+                                    .toList()
+                            : printArguments(call.arguments(), aggregate.input(), call.distinct()),
                     call.orderBy(),
                     template -> removeEqualElements(
                             (finisherSorts ? template : insertModifiers(template, call)) + printFilter(call.filter()),
@@ -80,9 +84,7 @@ final class AggregatePrinter {
                     FunctionCatalog.getAggregateForm(call.function()),
                     printArguments(call.arguments(), window.input(), false),
                     call.orderBy(),
-                    // Without ORDER BY the two are equal, and DuckDB's dense_rank can crash the process.
-                    template -> (call.orderBy().isEmpty() && template.equals("dense_rank()") ? "rank()" : template)
-                            + suffix));
+                    template -> replaceWindowFunction(template, call) + suffix));
         }
         String calls = items.stream().map(item -> ", " + item).collect(Collectors.joining());
         if (limitAliases.isEmpty()) {
@@ -93,6 +95,15 @@ final class AggregatePrinter {
                 .collect(Collectors.joining(", "));
         return input.addClause(Clause.SELECT, "*, " + limits)
                 .addClause(Clause.SELECT, "* EXCLUDE (" + String.join(", ", limitAliases.values()) + ")" + calls);
+    }
+
+    private static String replaceWindowFunction(String sql, WindowCall call) {
+        // Without ORDER BY the two are equal, and DuckDB's dense_rank can crash the process.
+        if (sql.equals("dense_rank()") && call.orderBy().isEmpty()) {
+            return "rank()";
+        }
+        // With a filter, DuckDB's count(*) visits every row of every frame.
+        return sql.equals("count(*)") && call.filter() != null ? "count(1)" : sql;
     }
 
     /** An aggregate of pairs has parts that read only one argument, so DISTINCT would not apply to the pairs. */

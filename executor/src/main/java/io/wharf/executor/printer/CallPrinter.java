@@ -58,12 +58,16 @@ final class CallPrinter {
         Map<String, String> variables = new LinkedHashMap<>();
         for (Expression argument : call.arguments()) {
             String sql = printExpression.apply(argument);
-            if (SqlTemplates.repeatsArgument(template, arguments.size()) && !isRepeatable(argument, sql)) {
-                String variable = "v" + variableCount++;
-                variables.put(variable, sql);
-                sql = variable;
+            boolean needsVariable =
+                    SqlTemplates.repeatsArgument(template, arguments.size()) && !isRepeatable(argument, sql);
+            arguments.add(needsVariable ? addVariable(variables, sql) : sql);
+        }
+        // With a variable, the template is the body of a lambda, in which DuckDB allows no subquery.
+        for (int index = 0; index < arguments.size() && !variables.isEmpty(); index++) {
+            if (!variables.containsKey(arguments.get(index))
+                    && JoinLowering.hasSubquery(call.arguments().get(index))) {
+                arguments.set(index, addVariable(variables, arguments.get(index)));
             }
-            arguments.add(sql);
         }
         String sql = SqlTemplates.expandTemplate(
                 template,
@@ -74,6 +78,12 @@ final class CallPrinter {
                 || (template.equals("{0}") && call.arguments().getFirst().type().equals(call.type()));
         String typedSql = hasResultType ? "(" + sql + ")" : ConstantPrinter.printCast(sql, call.type());
         return bindVariables(variables, typedSql);
+    }
+
+    private String addVariable(Map<String, String> variables, String sql) {
+        String name = "v" + variableCount++;
+        variables.put(name, sql);
+        return name;
     }
 
     /** Returns {@code body} in a scope in which each key of {@code variables} is its value, evaluated once. */

@@ -52,6 +52,7 @@ final class BindContext {
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
+    private final RepeatedSubqueries repeatedSubqueries = new RepeatedSubqueries();
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
     private @Nullable Map<Integer, SqlType> literalTypes;
@@ -92,6 +93,10 @@ final class BindContext {
 
     Coercions getCoercions() {
         return coercions;
+    }
+
+    RepeatedSubqueries getRepeatedSubqueries() {
+        return repeatedSubqueries;
     }
 
     ZonedLiterals getZonedLiterals() {

@@ -16,6 +16,8 @@ import io.wharf.sql.function.Procedures;
 import io.wharf.sql.function.TypeNameFunctions;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.sql.system.SystemCatalog;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -255,12 +258,15 @@ final class CatalogCalls {
             return calls.createFunctionCall("wharf_get_function", List.of(name));
         }
         Expression objectKind = new Expression.Constant(SqlType.TEXT, OBJECT_KINDS.get(typeName));
-        return new Expression.Coalesce(
-                SqlType.OID,
-                List.of(
-                        calls.createFunctionCall("to_" + typeName, List.of(name)),
-                        calls.createFunctionCall(
-                                "wharf_reject_name", List.of(objectKind, context.repeatExpression(name)))));
+        return evaluateSubqueriesOnce(
+                List.of(name),
+                names -> new Expression.Coalesce(
+                        SqlType.OID,
+                        List.of(
+                                calls.createFunctionCall("to_" + typeName, names),
+                                calls.createFunctionCall(
+                                        "wharf_reject_name",
+                                        List.of(objectKind, context.repeatExpression(names.getFirst()))))));
     }
 
     /** Binds a field of the result of {@code information_schema._pg_expandarray}, the only composite value. */
@@ -288,6 +294,30 @@ final class CatalogCalls {
                             ? convertToOid(argument, "regclass")
                             : context.getCoercions().coerce(argument, type, CastContext.ASSIGNMENT));
         }
+        QuerySyntax.Select select = (QuerySyntax.Select) macro.body().body();
+        return select.from().isEmpty()
+                ? bindMacroBody(select.items().getFirst().expression(), coerced)
+                : evaluateSubqueriesOnce(
+                        coerced,
+                        values -> bindMacroBody(
+                                new ExpressionSyntax.Subquery(ExpressionSyntax.SubqueryKind.SCALAR, macro.body(), 0),
+                                values));
+    }
+
+    /** Binds a lookup. Inside its condition, a subquery in {@code arguments} would be evaluated for each row of the catalog. */
+    private Expression evaluateSubqueriesOnce(
+            List<Expression> arguments, Function<List<Expression>, Expression> bindLookup) {
+        if (arguments.stream()
+                .noneMatch(argument -> Expressions.anyMatch(argument, node -> Expressions.getSubquery(node) != null))) {
+            return bindLookup.apply(arguments);
+        }
+        Projection row = new Projection(context, new Plan.Values(List.of(), List.of(List.of())));
+        Expression lookup = bindLookup.apply(Field.referenceSymbols(row.addAll(arguments)));
+        return new Expression.ScalarSubquery(
+                lookup.type(), Projection.projectOutputs(context, row.build(), List.of(lookup)));
+    }
+
+    private Expression bindMacroBody(ExpressionSyntax body, List<Expression> coerced) {
         Scope scope = Scope.EMPTY.createChild(new Namespace(
                 List.of(),
                 Field.createAll(
@@ -295,10 +325,6 @@ final class CatalogCalls {
                                 .mapToObj(number -> "$" + number)
                                 .toList(),
                         coerced)));
-        QuerySyntax.Select select = (QuerySyntax.Select) macro.body().body();
-        ExpressionSyntax body = select.from().isEmpty()
-                ? select.items().getFirst().expression()
-                : new ExpressionSyntax.Subquery(ExpressionSyntax.SubqueryKind.SCALAR, macro.body(), 0);
         return context.bindStoredText(() -> new ExpressionBinder(context, scope, binder.getClause()).bind(body));
     }
 }

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Builds comparisons of scalars and rows, with the operand types that PostgreSQL's operator resolution picks. */
@@ -111,21 +113,33 @@ final class Comparisons {
                 : new Expression.Or(terms);
     }
 
-    Expression createInList(Expression operand, List<Expression> items) {
-        Optional<SqlType> common = TypeResolution.findCommonType(Stream.concat(Stream.of(operand), items.stream())
-                .map(Expression::type)
-                .distinct()
-                .toList());
-        if (items.size() == 1 || common.isEmpty()) {
-            return combineAlternatives(items.stream()
-                    .map(item -> compareValues("=", context.repeatExpression(operand), item))
-                    .toList());
+    /** As in PostgreSQL, the items for which {@code readsRow} is false get a common type, and each other one is compared alone. */
+    Expression createInList(Expression operand, List<Expression> items, Predicate<Expression> readsRow) {
+        Map<Boolean, List<Expression>> partitions = items.stream().collect(Collectors.partitioningBy(readsRow));
+        List<Expression> fixedItems = Objects.requireNonNull(partitions.get(false));
+        Optional<SqlType> common = TypeResolution.findCommonType(Stream.concat(Stream.of(operand), fixedItems.stream())
+                        .map(Expression::type)
+                        .distinct()
+                        .toList())
+                .filter(_ -> fixedItems.size() > 1);
+        List<Expression> alternatives = new ArrayList<>();
+        common.ifPresent(
+                type -> alternatives.add(createTypedInList(operand, fixedItems, Coercions.removeModifiers(type))));
+        for (Expression item : common.isPresent() ? Objects.requireNonNull(partitions.get(true)) : items) {
+            alternatives.add(compareValues("=", context.repeatExpression(operand), item));
         }
-        SqlType type = Coercions.removeModifiers(common.get());
-        checkComparable(type, false);
+        return combineAlternatives(alternatives);
+    }
+
+    /** Only the items are converted to {@code itemType}. An integer operand, for example, meets reals as double precision. */
+    private Expression createTypedInList(Expression operand, List<Expression> items, SqlType itemType) {
+        checkComparable(itemType, false);
+        SqlType type = Coercions.isUnknown(operand) ? itemType : selectOperandType("=", operand.type(), itemType);
         return new Expression.InList(
                 coerceOperand(operand, type),
-                items.stream().map(item -> coerceOperand(item, type)).toList());
+                items.stream()
+                        .map(item -> coerceOperand(coerceOperand(item, itemType), type))
+                        .toList());
     }
 
     static Expression combineAlternatives(List<Expression> conditions) {

@@ -317,11 +317,17 @@ final class ExpressionBinder {
 
     private Expression bindIn(ExpressionSyntax.In in) {
         if (!(in.operand() instanceof ExpressionSyntax.Row)) {
-            return comparisons.createInList(bind(in.operand()), bindAll(in.items()));
+            return comparisons.createInList(bind(in.operand()), bindAll(in.items()), this::readsCurrentLevel);
         }
         return Comparisons.combineAlternatives(in.items().stream()
                 .map(item -> comparisons.compareRows("=", bindFields(in.operand()), bindFields(item)))
                 .toList());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two query levels can have equal scopes.
+    private boolean readsCurrentLevel(Expression expression) {
+        Set<Symbol> symbols = Expressions.getReferencedSymbols(expression);
+        return !symbols.isEmpty() && scope.findDefiningScope(symbols) == scope;
     }
 
     private Expression bindQuantified(ExpressionSyntax.Quantified quantified) {
@@ -383,6 +389,13 @@ final class ExpressionBinder {
     }
 
     private Expression bindSubquery(ExpressionSyntax.Subquery subquery) {
+        Expression bound = createSubquery(subquery);
+        boolean mayBeKey = clause.aggregation() != null
+                || Set.of("GROUP BY", Aggregation.ARGUMENT_CLAUSE).contains(clause.name());
+        return mayBeKey ? context.getRepeatedSubqueries().internSubquery(subquery, scope, bound) : bound;
+    }
+
+    private Expression createSubquery(ExpressionSyntax.Subquery subquery) {
         if (subquery.kind() == SubqueryKind.EXISTS) {
             return new Expression.Exists(QueryBinder.bindQuery(context, subquery.query(), scope.withClause(clause))
                     .toPlan(context));

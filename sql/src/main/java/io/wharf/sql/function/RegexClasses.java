@@ -28,7 +28,9 @@ final class RegexClasses {
 
     /** Returns the class {@code name}, or its complement, as the contents of a bracket expression. */
     static String formatClass(String name, boolean negated, boolean ignoresCase) {
-        String members = MEMBERS_BY_NAME.get(name);
+        // PostgreSQL then also matches the letters that have no case.
+        boolean meansAlpha = ignoresCase && (name.equals("upper") || name.equals("lower"));
+        String members = MEMBERS_BY_NAME.get(meansAlpha ? "alpha" : name);
         if (members == null) {
             return name.equals("cntrl") ? "\\p{Cc}" : "[:" + name + ":]";
         }

@@ -5,6 +5,7 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
 import io.wharf.sql.ast.ExpressionSyntax.SubqueryKind;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.QuerySyntax;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,9 @@ final class OperandParser {
     }
 
     ExpressionSyntax parseSubquery(SubqueryKind kind, int offset) {
-        return new ExpressionSyntax.Subquery(kind, tokens.parseParenthesized(queries::parseQuery), offset);
+        int startIndex = tokens.getIndex();
+        QuerySyntax query = tokens.parseParenthesized(queries::parseQuery);
+        return new ExpressionSyntax.Subquery(kind, query, offset, tokens.digestTokensSince(startIndex));
     }
 
     private ExpressionSyntax parseKeywordOrName(int offset) {

@@ -2,8 +2,11 @@ package io.wharf.sql.plan;
 
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.function.ScalarFunction;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,30 @@ public sealed interface Expression {
         }
     }
 
-    record Constant(SqlType type, @Nullable Object value) implements Expression {}
+    record Constant(SqlType type, @Nullable Object value) implements Expression {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Constant constant
+                    && type.equals(constant.type)
+                    && Objects.equals(getComparableValue(), constant.getComparableValue());
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * type.hashCode() + Objects.hashCode(getComparableValue());
+        }
+
+        /** A byte array is equal only to itself, so each one is wrapped. */
+        private @Nullable Object getComparableValue() {
+            SqlType elementType = type.elementType();
+            if (elementType != null && elementType.kind() == TypeKind.BYTEA && value instanceof List<?> elements) {
+                return elements.stream()
+                        .map(element -> new Constant(elementType, element))
+                        .toList();
+            }
+            return value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value;
+        }
+    }
 
     /** {@code index} is 0 for {@code $1}. */
     record Parameter(SqlType type, int index) implements Expression {}

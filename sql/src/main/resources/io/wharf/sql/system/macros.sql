@@ -85,7 +85,9 @@ SELECT wharf_has_privilege(wharf_get_grantee($1), 'database', wharf_get_database
 PREPARE has_database_privilege (text, text) AS SELECT has_database_privilege(current_user, $1, $2);
 
 -- Conversions of regclass, regtype, regnamespace and regrole from and to text.
-PREPARE to_regclass (text) AS SELECT oid FROM wharf_objects WHERE wharf_normalize_name($1) IN (qualified_name, display_name);
+PREPARE to_regclass (text) AS
+SELECT oid FROM (SELECT wharf_normalize_name($1) AS name) argument
+JOIN (SELECT oid, qualified_name AS name FROM wharf_objects UNION SELECT oid, display_name FROM wharf_objects) names USING (name);
 PREPARE to_regnamespace (text) AS SELECT oid FROM pg_namespace WHERE quote_ident(nspname) = wharf_normalize_name($1);
 PREPARE to_regrole (text) AS SELECT oid FROM pg_roles WHERE quote_ident(rolname) = wharf_normalize_name($1);
 PREPARE regclassout (oid) AS SELECT coalesce((SELECT display_name FROM wharf_objects WHERE oid = $1), wharf_format_oid($1));

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An expression of one column that depends on no setting, in a form that is equal for all statements that use it. */
@@ -97,6 +98,10 @@ record IndexedExpression(Symbol argument, Expression body) implements ColumnFunc
             case Expression.Constant _, Expression.Column _ -> true;
             case Expression.Call(var function, var arguments) ->
                 function.volatility() == Volatility.IMMUTABLE
+                        // As in PostgreSQL, these are immutable although a zone abbreviation depends on the session's
+                        // zone.
+                        && Stream.concat(function.argumentTypes().stream(), Stream.of(function.resultType()))
+                                .noneMatch(type -> type.kind() == TypeKind.TIMESTAMPTZ)
                         && arguments.stream()
                                 .allMatch(operand -> isImmutable(operand)
                                         || (operand instanceof Expression.Parameter

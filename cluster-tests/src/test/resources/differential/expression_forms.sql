@@ -1,0 +1,24 @@
+CREATE TABLE t (id int PRIMARY KEY, n int, code char(3), label text, name varchar(5), epoch float8, position bytea);
+INSERT INTO t SELECT i, 16777215 + i % 4, chr(97 + i % 3), chr(97 + i % 2) || ' ', chr(97 + i % 2) || ' ', 1700000000 + i * 600, convert_to(i::text, 'UTF8') FROM generate_series(1, 1200 + :bulk_rows) i;
+-- Only the items of an IN list that read no column get a common type, and the operand keeps its own.
+SELECT id, n IN (16777216, 0.5::real), n::numeric NOT IN (16777216, 0.5::real), n IN (16777217, id::real), n::real IN (16777217, 1) FROM t WHERE id < 9;
+SELECT id, code IN (label, 'x'), code IN (label, 'x', 'c'), code IN ('a '::text, 'x'), code IN (name, label), name IN ('a'::char(3), 'x'), label IN ('a'::char(3), 'b ') FROM t WHERE id < 9;
+SELECT id, (SELECT 16777217 IN (n, 0.5::real)) FROM t WHERE id < 9;
+-- Occurrences of one subquery match each other.
+SELECT DISTINCT ON ((SELECT max(n) FROM t o WHERE o.id = t.id)) (SELECT max(n) FROM t o WHERE o.id = t.id) FROM t ORDER BY (select MAX(n) from t o where o.id=t.id);
+SELECT DISTINCT (SELECT n FROM t o WHERE o.id = t.id) FROM t ORDER BY (SELECT n FROM t o WHERE o.id = t.id);
+SELECT EXISTS (SELECT FROM t o WHERE o.id = t.id * 2), count(*) FROM t GROUP BY EXISTS (SELECT FROM t o WHERE o.id = t.id * 2);
+SELECT array_agg(DISTINCT (SELECT n FROM t o WHERE o.id = t.id) ORDER BY (SELECT n FROM t o WHERE o.id = t.id)) FROM t;
+SELECT (SELECT 1), (SELECT 2), (SELECT 'a'), (SELECT 'A'), (SELECT 1) + sum((SELECT 1)), (SELECT random()) = (SELECT random()) FROM t;
+-- Constant keys in GROUPING, and several subqueries as the arguments of one function.
+SELECT scenario, code, grouping(scenario, code), count(DISTINCT id) FROM (SELECT 'actual' AS scenario, * FROM t) s GROUP BY ROLLUP (scenario, code);
+SELECT (SELECT array_agg(id ORDER BY id) FROM t)[(SELECT count(*) / 2 FROM t)], left((SELECT max(label) FROM t), (SELECT min(id) FROM t));
+SELECT id, substr((SELECT label FROM t o WHERE o.id = t.id + 1), (SELECT min(id) FROM t), (SELECT id FROM t o WHERE o.id = t.id - 1)) FROM t WHERE id < 9;
+SELECT CASE floor(random()) WHEN (SELECT 1) THEN 'a' WHEN (SELECT 0) THEN (SELECT 'b') END, floor(random()) IN ((SELECT 1), (SELECT 0));
+CREATE TABLE applied AS SELECT position FROM t WHERE id = 998;
+INSERT INTO applied SELECT position FROM t, (SELECT max(position) AS watermark FROM applied) w WHERE position > watermark;
+-- An index of a function must not resolve a zone abbreviation without the session.
+SET TimeZone = 'Asia/Kolkata';
+SELECT count(*), min(id) FROM t WHERE date_trunc('day', to_timestamp(epoch) AT TIME ZONE 'IST') = '2023-11-16';
+SELECT count(*), min(id) FROM t WHERE date_trunc('day', to_timestamp(epoch), 'IST') = '2023-11-16';
+SELECT '中' ~* '[[:upper:]]', '中' ~* '[^[:lower:]]', '中' ~ '[[:upper:]]', 'a' ~* '[[:upper:]]';

@@ -1,0 +1,42 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ordinary queries that take seconds, but many minutes with a quadratic plan. */
+class QuadraticPlanTest extends EngineTestBase {
+    @BeforeEach
+    void setTimeout() {
+        local.execute("SET statement_timeout = '90s'");
+    }
+
+    @Test
+    void countsFilteredRowsOfLargeWindow() {
+        assertThat(local.queryValue("""
+                SELECT max(late_count) FROM (
+                    SELECT count(*) FILTER (WHERE i % 4 = 0) OVER (ORDER BY i) AS late_count FROM generate_series(1, 2000000) i) s""")).isEqualTo("500000");
+    }
+
+    /** This is how SQLAlchemy reflects the options of identity columns. */
+    @Test
+    void findsSequencesOfManyTables() {
+        String columns =
+                IntStream.range(1, 20).mapToObj(index -> "c" + index + " text").collect(Collectors.joining(", "));
+        local.execute(IntStream.range(0, 300)
+                .mapToObj(index -> "CREATE TABLE t%d (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, %s)"
+                        .formatted(index, columns))
+                .collect(Collectors.joining(";")));
+        for (String setting : List.of("on", "off")) {
+            local.execute("SET enable_local_executor = " + setting);
+            assertThat(local.queryValue("""
+                    SELECT sum((SELECT seqstart FROM pg_sequence WHERE attidentity <> ''
+                        AND seqrelid = pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass::oid))
+                    FROM pg_attribute""")).isEqualTo("300");
+        }
+    }
+}
