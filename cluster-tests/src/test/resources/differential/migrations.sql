@@ -141,3 +141,7 @@ CREATE VIEW nested_qualified AS SELECT (SELECT public.prices.net FROM prices WHE
 ALTER TABLE prices SET SCHEMA moved;
 TABLE qualified;
 TABLE nested_qualified;
+
+-- PREPARE ignores the modifiers of its parameters' types.
+PREPARE modified (numeric(10, 2), timestamp(0), varchar(2), char, numeric(3, 1)[]) AS SELECT $1, $2, $3, $4::text, $5;
+EXECUTE modified (9.996, '2024-01-31 23:59:59.999', 'USA', 'USA', '{1.25}');

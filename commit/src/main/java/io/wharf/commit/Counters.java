@@ -40,6 +40,13 @@ final class Counters {
         return block.takeNumber(block.lastFailure);
     }
 
+    /** Returns a number above all that the counter has yielded on any node. */
+    long readLimit(long counterId) {
+        return objects.readValue(keyPrefix + counterId, StoredCounter.class)
+                .map(StoredCounter::limit)
+                .orElse(0L);
+    }
+
     private final class Block {
         private final String key;
         private long next;

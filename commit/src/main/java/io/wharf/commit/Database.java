@@ -170,6 +170,11 @@ public final class Database {
         return counters.takeNumber(counterId);
     }
 
+    /** Returns a number above all that {@link #takeCounterNumber} has returned on any node. */
+    public long readCounterLimit(long counterId) {
+        return counters.readLimit(counterId);
+    }
+
     ResolutionResponse resolveForPeer(TransactionId id) {
         OutcomeResolver.Resolution resolution =
                 resolver.tryResolveOutcome(openReplica(), id).orElse(OutcomeResolver.Resolution.UNKNOWN);

@@ -74,6 +74,13 @@ public record SqlType(
         return 31 * (31 * (31 * kind.hashCode() + precision) + scale) + Objects.hashCode(elementType);
     }
 
+    public SqlType removeModifiers() {
+        if (elementType != null) {
+            return createArray(elementType.removeModifiers());
+        }
+        return precision == UNSPECIFIED ? this : of(kind);
+    }
+
     public int getOid() {
         return elementType == null ? kind.getOid() : elementType.kind.getArrayOid();
     }

@@ -93,6 +93,21 @@ public record TableDefinition(
                 newComments);
     }
 
+    public TableDefinition withIdentities(List<Identity> newIdentities) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                newIdentities,
+                keyName,
+                indexes,
+                comments);
+    }
+
     public TableDefinition withId(long newId) {
         return new TableDefinition(
                 newId,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Indirect ways to read or change an object, which have no equivalent in PostgreSQL. */
 class PrivilegeCoverageTest extends AccessTestBase {
@@ -68,6 +69,21 @@ class PrivilegeCoverageTest extends AccessTestBase {
         assertThat(recreated.queryValue("SELECT query FROM pg_stat_activity WHERE pid = " + processId))
                 .isEqualTo("<insufficient privilege>");
         recreated.expectError("SELECT pg_terminate_backend(" + processId + ")", "42501");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(LIKE carriers INCLUDING ALL)", "CLONE carriers"})
+    void copyOfReaderHasItsOwnGenerator(String definition) {
+        local.execute(expandNames("""
+                CREATE TABLE carriers (id smallserial PRIMARY KEY, name text);
+                INSERT INTO carriers (name) VALUES ('a'), ('b');
+                GRANT SELECT ON carriers TO :first"""));
+        first.execute("CREATE TEMPORARY TABLE copied " + definition);
+        assertThat(first.queryValue("INSERT INTO copied (name) VALUES ('x') RETURNING id > 2"))
+                .isEqualTo("true");
+        first.expectError("INSERT INTO copied (name) SELECT 'x' FROM generate_series(1, 32767)", "2200H");
+        local.execute("INSERT INTO carriers (name) SELECT 'c' FROM generate_series(1, 1000)");
+        assertThat(local.queryValue("SELECT count(*) FROM carriers")).isEqualTo("1002");
     }
 
     @Test

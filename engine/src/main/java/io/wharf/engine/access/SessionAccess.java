@@ -11,6 +11,7 @@ import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.transaction.Transaction;
@@ -141,6 +142,11 @@ public final class SessionAccess {
                 : new Command.ChangeSchema(
                         ddl.commandTag(),
                         ddl.changes().stream()
+                                .map(change -> separateGenerators(
+                                        change,
+                                        command instanceof Command.CloneTable,
+                                        environment.catalog(),
+                                        transaction))
                                 .flatMap(change -> addOwnership(change, ddl.commandTag(), environment.catalog()))
                                 .toList(),
                         ddl.notices());
@@ -192,6 +198,19 @@ public final class SessionAccess {
             principal = candidate;
         }
         return principal;
+    }
+
+    private SchemaChange separateGenerators(
+            SchemaChange change, boolean isClone, SchemaCatalog catalog, Transaction transaction) {
+        if (principal.isSuperuser()
+                || !(change instanceof SchemaChange.CreateRelation(TableDefinition table))
+                || table.identities().isEmpty()) {
+            return change;
+        }
+        StatementChecker checker =
+                new StatementChecker(principal, this, readCurrentObjects(catalog, transaction, false));
+        return new SchemaChange.CreateRelation(
+                new SharedGenerators(catalog, checker, snapshots.getDatabase()).separateGenerators(table, isClone));
     }
 
     /** Gives a new object its access list. A temporary object has none, and belongs to the session. */

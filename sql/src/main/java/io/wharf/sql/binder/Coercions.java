@@ -36,10 +36,7 @@ final class Coercions {
     }
 
     static SqlType removeModifiers(SqlType type) {
-        if (type.elementType() != null) {
-            return SqlType.createArray(removeModifiers(type.elementType()));
-        }
-        return type.precision() == SqlType.UNSPECIFIED ? type : SqlType.of(type.kind());
+        return type.removeModifiers();
     }
 
     /** Returns the narrowest numeric type that holds {@code value} with its scale. */

@@ -150,7 +150,8 @@ public final class Parser {
         tokens.expect("as");
         int offset = tokens.getOffset();
         queries.applyLockingClause(new WriteParser(tokens, queries).parseWriteOrQuery());
-        return new UtilityStatement(new Command.Prepare(name, parameterTypes, tokens.getTextSince(offset)));
+        return new UtilityStatement(new Command.Prepare(
+                name, parameterTypes.stream().map(SqlType::removeModifiers).toList(), tokens.getTextSince(offset)));
     }
 
     private StatementSyntax parseDeclare() {

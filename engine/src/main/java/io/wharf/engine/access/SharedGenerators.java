@@ -1,0 +1,52 @@
+package io.wharf.engine.access;
+
+import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
+import io.wharf.commit.Database;
+import io.wharf.data.Identity;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
+import java.util.List;
+
+/** Lets a copy of a table share a generator only if its creator could also advance that generator through the source. */
+record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Database database) {
+    /** Unless {@code isClone}, a counter of the new {@code table} that no other table has is unused. */
+    TableDefinition separateGenerators(TableDefinition table, boolean isClone) {
+        return table.withIdentities(table.identities().stream()
+                .map(identity -> {
+                    List<RelationDefinition> sources = listTables(identity.counterId());
+                    return (sources.isEmpty() && !isClone) || sources.stream().anyMatch(checker::canInsert)
+                            ? identity
+                            : forkGenerator(identity, table.id());
+                })
+                .toList());
+    }
+
+    private List<RelationDefinition> listTables(long counterId) {
+        return catalog.getRelations().stream()
+                .filter(relation -> relation instanceof TableDefinition table
+                        && table.identities().stream().anyMatch(identity -> identity.counterId() == counterId))
+                .toList();
+    }
+
+    /** The result starts above every value of {@code identity} so far. Each run of one statement gets the same counter. */
+    private Identity forkGenerator(Identity identity, long tableId) {
+        long counterId = Hashing.murmur3_128()
+                        .newHasher()
+                        .putLong(tableId)
+                        .putLong(identity.counterId())
+                        .hash()
+                        .asLong()
+                >>> 1;
+        long reservedRange =
+                LongMath.saturatedMultiply(identity.increment(), database.readCounterLimit(identity.counterId()));
+        return new Identity(
+                identity.columnId(),
+                identity.kind(),
+                counterId,
+                identity.start(),
+                LongMath.saturatedAdd(identity.restart(), reservedRange),
+                identity.increment());
+    }
+}
