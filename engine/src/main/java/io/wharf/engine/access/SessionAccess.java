@@ -12,6 +12,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.transaction.Transaction;
@@ -124,6 +125,21 @@ public final class SessionAccess {
         } catch (WharfException _) {
             new StatementChecker(getCurrentPrincipal(), this, readCurrentObjects(catalog, transaction, true))
                     .checkStatement(statement);
+        }
+    }
+
+    /** Returns whether the user may read directly everything that {@code statement} reads through views. */
+    public boolean canReadViewSources(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
+        Principal user = getPrincipal();
+        if (user.isSuperuser() || statement.scannedRelations().stream().noneMatch(ViewDefinition.class::isInstance)) {
+            return true;
+        }
+        StatementChecker checker = new StatementChecker(user, this, readCurrentObjects(catalog, transaction, false));
+        try {
+            statement.scannedRelations().forEach(checker::checkSourceReads);
+            return true;
+        } catch (WharfException _) {
+            return false;
         }
     }
 

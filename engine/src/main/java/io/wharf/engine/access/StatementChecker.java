@@ -139,6 +139,18 @@ final class StatementChecker {
         }
     }
 
+    /** If {@code relation} is a view, requires that the principal itself may read its relations, transitively. */
+    void checkSourceReads(RelationDefinition relation) {
+        if (relation instanceof ViewDefinition view) {
+            for (long id : view.dependencyIds()) {
+                RelationDefinition source = getRelation(catalog, id);
+                requireSchemaUsage(source);
+                requireRelationPrivilege(principal, source, Privilege.SELECT);
+                checkSourceReads(source);
+            }
+        }
+    }
+
     /** A view reads its relations with the privileges of its owner. */
     private void checkRead(Principal reader, RelationDefinition relation) {
         requireRelationPrivilege(reader, relation, Privilege.SELECT);
