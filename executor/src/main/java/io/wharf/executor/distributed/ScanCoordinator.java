@@ -125,19 +125,21 @@ final class ScanCoordinator {
             var _ = part.result.whenComplete((_, _) -> endedParts.add(part));
         }
         int succeededCount = 0;
-        for (int endedCount = 0; endedCount < parts.size(); endedCount++) {
+        boolean limitsStragglers = false;
+        for (int runningCount = parts.size() - 1; runningCount >= 0; runningCount--) {
             Part part = Uninterruptibles.takeUninterruptibly(endedParts);
             context.cancellation().throwIfCancelled();
             if (part.result.isCompletedExceptionally()) {
                 recordFailure(part, part.result.exceptionNow(), unfinished);
-                continue;
-            }
-            PartResult result = part.result.resultNow();
-            if (result.tooLarge()) {
+            } else if (part.result.resultNow().tooLarge()) {
                 return false;
+            } else {
+                batches.addAll(part.result.resultNow().batches());
+                succeededCount++;
             }
-            batches.addAll(result.batches());
-            if (++succeededCount == Math.ceilDiv(parts.size(), 2)) {
+            // Failed parts belong to neither half.
+            if (!limitsStragglers && succeededCount >= runningCount) {
+                limitsStragglers = true;
                 limitStragglers(parts, System.nanoTime() - startNanos);
             }
         }

@@ -206,6 +206,19 @@ class DistributedExecutorTest {
     }
 
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void repeatsPartOfStragglerAfterAnotherWorkerHasFailed() {
+        CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
+        group.addWorker(TestGroup.GROUP_NAME, context -> awaitCancellation(context, cancelled));
+        group.addWorker(TestGroup.GROUP_NAME, _ -> {
+            throw WharfException.createOverloaded("overloaded", Duration.ofSeconds(1));
+        });
+        settings = createSettings(1 << 30, LONG_TIMEOUT, Duration.ofSeconds(2));
+        compareResults(AGGREGATE_SQL);
+        assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
     void cancellationReachesWorker() {
         Cancellation cancellation = new Cancellation();
         WharfException reason = new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
