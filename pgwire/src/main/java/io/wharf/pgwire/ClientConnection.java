@@ -33,7 +33,7 @@ final class ClientConnection implements SessionClient {
 
     ClientConnection(Transport transport, SqlService service, ConnectionRegistry registry) {
         this.transport = transport;
-        this.reader = new MessageReader(transport);
+        this.reader = new MessageReader(transport, registry.getMessageAccount());
         this.writer = new MessageWriter(transport);
         this.service = service;
         this.registry = registry;
@@ -51,6 +51,7 @@ final class ClientConnection implements SessionClient {
         } catch (RuntimeException exception) {
             reportFatalError(createClientError(exception));
         } finally {
+            reader.releaseMessage();
             registry.removeConnection(processId);
         }
     }
@@ -150,6 +151,10 @@ final class ClientConnection implements SessionClient {
             char type = readMessage(endsRequest ? sessionHandler.getSession().getIdleTimeoutMillis() : 0);
             if (type == 'X') {
                 return;
+            }
+            if (type == 'Q' && sessionHandler.hasDeferredPortals()) {
+                // An error of theirs discards the query, as it does any message before Sync.
+                skipsUntilSync = !handleMessage('H', sessionHandler);
             }
             if (skipsUntilSync && type != 'S') {
                 continue;

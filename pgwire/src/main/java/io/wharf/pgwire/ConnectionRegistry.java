@@ -2,6 +2,7 @@ package io.wharf.pgwire;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.engine.admission.HeapAccount;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,10 +17,16 @@ final class ConnectionRegistry {
 
     private final ProtocolOptions options;
     private final Semaphore sessionPermits;
+    private final HeapAccount messageAccount;
 
     ConnectionRegistry(ProtocolOptions options) {
         this.options = options;
         this.sessionPermits = new Semaphore(options.maxConnectionCount());
+        this.messageAccount = new HeapAccount("large messages and unnamed statements", options.maxMessageHeapBytes());
+    }
+
+    HeapAccount getMessageAccount() {
+        return messageAccount;
     }
 
     /** Returns the connection's process id. Throws 53300 if too many connections have not logged in yet. */

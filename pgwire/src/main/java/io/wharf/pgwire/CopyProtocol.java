@@ -64,7 +64,7 @@ record CopyProtocol(
     }
 
     private boolean readChunk(OutputBuffer target) {
-        char type = reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
+        char type = reader.readCancellableMessage();
         switch (type) {
             case 'd' -> {
                 int length = reader.getRemainingLength();

@@ -1,14 +1,20 @@
 package io.wharf.pgwire;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.Utf8;
+import io.wharf.engine.admission.HeapAccount;
+import io.wharf.engine.api.SqlSession;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a client's bytes into messages and reads the fields of the current one in place. */
 final class MessageReader {
     static final int MAX_UNAUTHENTICATED_MESSAGE_BYTES = 10_000;
     static final int MAX_MESSAGE_BYTES = 128 << 20;
 
+    private static final int CANCELLATION_CHECK_MILLIS = 100;
     private static final int INITIAL_CAPACITY = 1024;
     private static final int RETAINED_CAPACITY = 128 << 10;
 
@@ -18,8 +24,16 @@ final class MessageReader {
     private int messageEnd;
     private int limit;
     private boolean framingLost;
+    private boolean cancellable;
 
-    MessageReader(Transport transport) {
+    private final MessageMemory memory;
+    /** The error of the current message, if its body did not fit in memory. Reading any field throws it. */
+    private @Nullable WharfException refusal;
+    /** The remaining bytes of the body of a refused message. */
+    private int discardedLength;
+
+    MessageReader(Transport transport, HeapAccount account) {
+        this.memory = new MessageMemory(account);
         this.transport = transport;
     }
 
@@ -29,17 +43,43 @@ final class MessageReader {
 
     /** Advances to the next message, which has no type byte. */
     void readStartupMessage() {
-        position = messageEnd;
-        readBody(MAX_UNAUTHENTICATED_MESSAGE_BYTES);
+        skipMessage();
+        readBody(0, MAX_UNAUTHENTICATED_MESSAGE_BYTES);
     }
 
     /** Advances to the next message and returns its type. */
     char readMessage(int maxMessageBytes) {
-        position = messageEnd;
+        skipMessage();
         fillBuffer(1);
-        char type = (char) (buffer[position++] & 0xFF);
-        readBody(maxMessageBytes);
+        char type = (char) (buffer[position] & 0xFF);
+        readBody(1, maxMessageBytes);
         return type;
+    }
+
+    /** As {@link #readMessage}, for a statement that waits for input. It runs the check of {@link CancellationPoints} meanwhile. */
+    char readCancellableMessage() {
+        transport.setIdleTimeout(CANCELLATION_CHECK_MILLIS);
+        cancellable = true;
+        try {
+            return readMessage(MAX_MESSAGE_BYTES);
+        } finally {
+            cancellable = false;
+            transport.setIdleTimeout(0);
+        }
+    }
+
+    /** See {@link MessageMemory#reserveSyntaxTree}. */
+    void reserveSyntaxTree(String sql) {
+        memory.reserveSyntaxTree(sql);
+    }
+
+    /** Keeps the heap of the current message reserved until the result is closed. */
+    SqlSession.Retention retainMessage() {
+        return memory.detachReservation();
+    }
+
+    void releaseMessage() {
+        retainMessage().close();
     }
 
     /** Returns whether the next message has arrived and has {@code type}. The current one must be fully read. */
@@ -76,6 +116,9 @@ final class MessageReader {
 
     /** Skips {@code length} bytes and returns their offset in {@link #getBuffer}. */
     int skipBytes(int length) {
+        if (refusal != null) {
+            throw refusal;
+        }
         if (length < 0 || length > getRemainingLength()) {
             throw createViolation("insufficient data left in message");
         }
@@ -113,33 +156,74 @@ final class MessageReader {
         }
     }
 
-    private void readBody(int maxMessageBytes) {
-        fillBuffer(Integer.BYTES);
-        messageEnd = position + Integer.BYTES;
-        int length = readInt();
+    /** Leaves the current message. A failure, here or in {@link #readBody}, leaves the reader before the next one. */
+    private void skipMessage() {
+        releaseMessage();
+        refusal = null;
+        position = messageEnd;
+        while (discardedLength > 0) {
+            fillBuffer(1);
+            int length = Math.min(discardedLength, limit - position);
+            discardedLength -= length;
+            position += length;
+            messageEnd = position;
+        }
+    }
+
+    /** {@code lengthOffset} is the number of bytes that precede the length. */
+    private void readBody(int lengthOffset, int maxMessageBytes) {
+        int headerLength = lengthOffset + Integer.BYTES;
+        fillBuffer(headerLength);
+        int length = ByteBuffer.wrap(buffer).getInt(position + lengthOffset);
         if (length < Integer.BYTES || length > maxMessageBytes) {
             throw loseFraming("message length must be between 4 and " + maxMessageBytes + " bytes, but was " + length);
         }
-        fillBuffer(length - Integer.BYTES);
-        messageEnd = position + length - Integer.BYTES;
+        int bodyLength = length - Integer.BYTES;
+        try {
+            memory.reserveMessage(bodyLength);
+        } catch (WharfException e) {
+            refusal = e;
+            discardedLength = bodyLength;
+            bodyLength = 0;
+        }
+        fillBuffer(headerLength + bodyLength);
+        position += headerLength;
+        messageEnd = position + bodyLength;
     }
 
-    /** The buffer grows only as bytes arrive, so that a false length costs no memory. */
+    /** Call it between messages. The buffer grows only as bytes arrive. */
     private void fillBuffer(int requiredLength) {
-        while (limit - position < requiredLength) {
-            int unreadLength = limit - position;
-            byte[] target = buffer;
-            if (limit == buffer.length && (position == 0 || buffer.length < RETAINED_CAPACITY)) {
-                target = new byte[buffer.length * 2];
-            } else if (buffer.length > RETAINED_CAPACITY && requiredLength == 1) {
-                target = new byte[RETAINED_CAPACITY];
-            }
-            if (position > 0 || target.length != buffer.length) {
-                System.arraycopy(buffer, position, target, 0, unreadLength);
-            }
-            buffer = target;
-            position = 0;
-            limit = unreadLength + transport.readBytes(buffer, unreadLength, buffer.length - unreadLength);
+        if (buffer.length > RETAINED_CAPACITY && Math.max(requiredLength, limit - position) <= RETAINED_CAPACITY) {
+            moveUnreadBytes(new byte[RETAINED_CAPACITY]);
         }
+        while (limit - position < requiredLength) {
+            if (limit == buffer.length && (position == 0 || buffer.length < RETAINED_CAPACITY)) {
+                moveUnreadBytes(new byte[Math.min(buffer.length * 2, Math.max(requiredLength, RETAINED_CAPACITY))]);
+            } else if (position > 0) {
+                moveUnreadBytes(buffer);
+            }
+            receiveBytes();
+        }
+    }
+
+    private void receiveBytes() {
+        if (cancellable) {
+            CancellationPoints.reportSteps(Integer.MAX_VALUE);
+        }
+        try {
+            limit += transport.readBytes(buffer, limit, buffer.length - limit);
+        } catch (WharfException e) {
+            if (!cancellable || e.getSqlState() != SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT) {
+                throw e;
+            }
+        }
+    }
+
+    private void moveUnreadBytes(byte[] target) {
+        System.arraycopy(buffer, position, target, 0, limit - position);
+        buffer = target;
+        limit -= position;
+        position = 0;
+        messageEnd = 0;
     }
 }

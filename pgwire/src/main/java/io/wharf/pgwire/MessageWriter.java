@@ -34,6 +34,8 @@ final class MessageWriter {
     /** The size of the finished messages. What follows them was abandoned after an error. */
     private int finishedSize;
 
+    private int lastMessageOffset;
+
     MessageWriter(Transport transport) {
         this.transport = transport;
     }
@@ -48,6 +50,7 @@ final class MessageWriter {
 
     void endMessage() {
         buffer.setInt(finishedSize + 1, buffer.size() - finishedSize - 1);
+        lastMessageOffset = finishedSize;
         finishedSize = buffer.size();
         if (finishedSize + deferredBytes >= FLUSH_THRESHOLD_BYTES) {
             flushMessages();
@@ -62,6 +65,15 @@ final class MessageWriter {
         deferrals.add(action);
         if (deferredBytes >= FLUSH_THRESHOLD_BYTES) {
             flushMessages();
+        }
+    }
+
+    /** Removes the end of the unsent output if it is a CommandComplete or a deferred result. */
+    void retractLastResult() {
+        if (finishedSize > 0 && buffer.getBytes()[lastMessageOffset] == 'C') {
+            finishedSize = lastMessageOffset;
+        } else if (finishedSize == 0 && !deferrals.isEmpty()) {
+            deferrals.removeLast();
         }
     }
 

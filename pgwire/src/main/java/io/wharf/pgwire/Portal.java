@@ -9,6 +9,7 @@ import io.wharf.engine.api.SqlSession.PreparedStatement;
 import io.wharf.engine.api.SqlSession.StatementResult;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values, and the position in its result. */
@@ -24,6 +25,8 @@ final class Portal implements AutoCloseable {
     private int nextRowIndex;
     private boolean describesOnStart;
     private boolean deferred;
+    private @Nullable WharfException startError;
+    private @Nullable StatementResult earlyResult;
 
     /** {@code statement} is null for an empty query. */
     Portal(@Nullable PreparedStatement statement, List<@Nullable Object> parameters, FormatCodes resultFormats) {
@@ -54,6 +57,23 @@ final class Portal implements AutoCloseable {
         return statement != null && statement.receivesCopyData();
     }
 
+    boolean isQuery() {
+        return statement != null && statement.isQuery();
+    }
+
+    /** Fixes the snapshot of a query before its Execute, which also reports any error. */
+    void startQuery(SqlSession session) {
+        try {
+            earlyResult = session.executeStatement(Objects.requireNonNull(statement), parameters, false);
+            rows = earlyResult.getRows();
+        } catch (WharfException e) {
+            if (e.getSqlState() == SqlState.QUERY_CANCELED || e.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+                throw e;
+            }
+            startError = e;
+        }
+    }
+
     void markDeferred() {
         deferred = true;
     }
@@ -75,15 +95,21 @@ final class Portal implements AutoCloseable {
             writer.writeMessage('I');
             return;
         }
+        if (startError != null) {
+            throw startError;
+        }
+        // The commit of a write ends the effect of SET LOCAL.
+        ZoneId timeZone = session.getTimeZone();
         if (result == null) {
-            result = session.executeStatement(statement, parameters, endsImplicitTransaction);
+            result = earlyResult != null
+                    ? earlyResult
+                    : session.executeStatement(statement, parameters, endsImplicitTransaction);
 
             if (describesOnStart && statement.getResultColumns() != null) {
                 writeDescription(writer);
             }
             if (maxRowCount == Long.MAX_VALUE && result.tryWithhold()) {
                 StatementResult withheld = result;
-                ZoneId timeZone = session.getTimeZone();
                 writer.deferMessages(() -> writeResult(withheld, timeZone, writer));
                 return;
             }
@@ -91,7 +117,7 @@ final class Portal implements AutoCloseable {
         } else if (statement.getResultColumns() == null) {
             throw new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
         }
-        writeRows(result, maxRowCount, session.getTimeZone(), writer);
+        writeRows(result, maxRowCount, isQuery() ? session.getTimeZone() : timeZone, writer);
     }
 
     private void writeRows(StatementResult result, long maxRowCount, ZoneId timeZone, MessageWriter writer) {

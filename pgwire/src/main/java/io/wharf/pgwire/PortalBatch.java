@@ -46,6 +46,10 @@ final class PortalBatch {
         return entries.add(new Entry(portal, execution, responses.size()));
     }
 
+    boolean hasPortals() {
+        return !entries.isEmpty();
+    }
+
     /** Accounts for a received message of {@code sizeBytes}. */
     void countMessage(int sizeBytes) {
         messageBytes += sizeBytes;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxUnauthenticatedCount the number of connections that may be between accept and login at one time
  * @param writeTimeout how long a client may leave a response unread before it is disconnected
  * @param tlsContext null to refuse TLS; otherwise clients on other hosts must use it
+ * @param maxMessageHeapBytes the heap for the large messages of all connections, and for the unnamed statements and portals made from them
  */
 public record ProtocolOptions(
         InetSocketAddress listenAddress,
@@ -18,10 +19,17 @@ public record ProtocolOptions(
         int maxUnauthenticatedCount,
         Duration authenticationTimeout,
         Duration writeTimeout,
-        @Nullable SSLContext tlsContext) {
+        @Nullable SSLContext tlsContext,
+        long maxMessageHeapBytes) {
     public static ProtocolOptions createDefault(
             InetSocketAddress listenAddress, int maxConnectionCount, @Nullable SSLContext tlsContext) {
         return new ProtocolOptions(
-                listenAddress, maxConnectionCount, 4096, Duration.ofSeconds(30), Duration.ofMinutes(5), tlsContext);
+                listenAddress,
+                maxConnectionCount,
+                4096,
+                Duration.ofSeconds(30),
+                Duration.ofMinutes(5),
+                tlsContext,
+                Runtime.getRuntime().maxMemory() / 100 * 40);
     }
 }

@@ -13,8 +13,10 @@ import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the messages of the simple and extended query protocols, and holds a session's statements and portals. */
@@ -36,7 +38,10 @@ final class QueryHandler implements AutoCloseable {
     private final NamedObjects<Optional<PreparedStatement>> statements =
             new NamedObjects<>("prepared statements", MAX_STATEMENT_COUNT, _ -> {});
 
-    private final NamedObjects<Portal> portals = new NamedObjects<>("open portals", MAX_PORTAL_COUNT, Portal::close);
+    private final NamedObjects<Portal> portals =
+            new NamedObjects<>("open portals", MAX_PORTAL_COUNT, this::closePortal);
+    /** The bound queries that have had no Execute. They must not see the effect of a later statement. */
+    private final Set<Portal> unstartedQueries = new LinkedHashSet<>();
 
     QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer) {
         this.session = session;
@@ -76,7 +81,7 @@ final class QueryHandler implements AutoCloseable {
             case 'D' -> handleDescribe();
             case 'E' -> handleExecute();
             case 'C' -> handleClose();
-            case 'S' -> finishRequest();
+            case 'S' -> handleSync();
             case 'H' -> writer.flushMessages();
             case 'F' -> throw WharfException.createUnsupported("the function call message");
             // The client may still be sending the data of a COPY that has failed.
@@ -90,6 +95,8 @@ final class QueryHandler implements AutoCloseable {
         reader.expectEnd();
         statements.removeObject(UNNAMED);
         portals.removeObject(UNNAMED);
+        startQueries();
+        reader.reserveSyntaxTree(sql);
         List<ParsedStatement> parsedStatements = session.parseStatements(sql);
         if (parsedStatements.isEmpty()) {
             writer.writeMessage('I');
@@ -121,6 +128,7 @@ final class QueryHandler implements AutoCloseable {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
 
+        reader.reserveSyntaxTree(sql);
         List<ParsedStatement> parsedStatements = session.parseStatements(sql);
         if (parsedStatements.size() > 1) {
             throw new WharfException(
@@ -132,7 +140,9 @@ final class QueryHandler implements AutoCloseable {
         statements.addObject(
                 name,
                 Optional.ofNullable(statement),
-                () -> session.retainStatement(statement, (long) name.length() + sql.length()));
+                () -> name.isEmpty()
+                        ? reader.retainMessage()
+                        : session.retainStatement(statement, (long) name.length() + sql.length()));
         batch.writeResponse(() -> writer.writeMessage('1'));
     }
 
@@ -152,10 +162,14 @@ final class QueryHandler implements AutoCloseable {
         } else if (portals.findObject(portalName) != null) {
             throw new WharfException(SqlState.DUPLICATE_CURSOR, "portal \"" + portalName + "\" already exists");
         }
+        Portal portal = new Portal(statement, parameters, resultFormats);
         portals.addObject(
                 portalName,
-                new Portal(statement, parameters, resultFormats),
-                () -> session.retainStatement(statement, portalBytes));
+                portal,
+                () -> portalName.isEmpty() ? reader.retainMessage() : session.retainStatement(statement, portalBytes));
+        if (portal.isQuery()) {
+            unstartedQueries.add(portal);
+        }
         batch.writeResponse(() -> writer.writeMessage('2'));
     }
 
@@ -184,6 +198,8 @@ final class QueryHandler implements AutoCloseable {
         Portal portal = getPortal(reader.readString());
         int maxRowCount = reader.readInt();
         reader.expectEnd();
+        unstartedQueries.remove(portal);
+        startQueries();
         if (!batch.tryAddPortal(portal, maxRowCount)) {
             // COPY FROM ignores a Sync that precedes its data.
             executePortal(
@@ -202,12 +218,26 @@ final class QueryHandler implements AutoCloseable {
         writer.writeMessage('3');
     }
 
+    /** The error of a commit replaces the last result if that is unsent, because psycopg loses an error that answers Sync. */
+    private void handleSync() {
+        try {
+            finishRequest();
+        } catch (WharfException e) {
+            writer.retractLastResult();
+            throw e;
+        }
+    }
+
     /** Ends the implicit transaction, at Sync or after a simple query. */
     private void finishRequest() {
         if (session.getTransactionStatus() == TransactionStatus.IDLE) {
             closePortals();
         }
         session.finishImplicitTransaction();
+    }
+
+    boolean hasDeferredPortals() {
+        return batch.hasPortals();
     }
 
     void failTransaction() {
@@ -227,6 +257,19 @@ final class QueryHandler implements AutoCloseable {
     public void close() {
         statements.removeObjects(_ -> true);
         closePortals();
+    }
+
+    private void startQueries() {
+        if (!unstartedQueries.isEmpty()) {
+            batch.executePortals(false);
+            unstartedQueries.forEach(portal -> portal.startQuery(session));
+            unstartedQueries.clear();
+        }
+    }
+
+    private void closePortal(Portal portal) {
+        unstartedQueries.remove(portal);
+        portal.close();
     }
 
     private void closePortals() {

@@ -76,6 +76,67 @@ class ProtocolServerTest {
     }
 
     @Test
+    void boundQueryStartsBeforeLaterStatement() throws IOException {
+        assertThat(openSession()
+                        .addPortal("p", "count 1")
+                        .addPortal("", "count 2")
+                        .addMessage('E', "", 0)
+                        .addMessage('E', "p", 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .endsWith("C DONE 2", "D 1", "C DONE 1", "Z I");
+        assertThat(service.events).containsExactly("count 1", "count 2", "finish");
+    }
+
+    @Test
+    void errorOfCommitReplacesUnsentResult() throws IOException {
+        assertThat(openSession()
+                        .addPortal("", "conflict")
+                        .addMessage('E', "", 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("1", "2", "E 40001", "Z I");
+    }
+
+    @Test
+    void cancelsCopyInTheMiddleOfMessage() throws IOException {
+        RawClient client = openSession();
+        client.addMessage('Q', "copy").exchangeMessages();
+        client.socket.getOutputStream().write(new byte[] {'d', 0, 0, 0, 6, '1'});
+        service.events.add("cancel");
+        assertThat(client.exchangeMessages()).containsExactly("E 57014", "Z I");
+        client.socket.getOutputStream().write('\n');
+        assertThat(client.addMessage('Q', "count 1").exchangeMessages()).containsExactly("T", "D 1", "C DONE 1", "Z I");
+    }
+
+    @Test
+    void boundsHeapOfMessagesAndUnnamedStatements() throws IOException {
+        restartServer(new ProtocolOptions(ADDRESS, 10, 10, LONG_TIMEOUT, LONG_TIMEOUT, null, 3 << 20));
+        RawClient client = openSession();
+        assertThat(client.addMessage('Q', " ".repeat(1 << 20)).exchangeMessages())
+                .containsExactly("E 54000", "Z I");
+        assertThat(client.addMessage('Q', ",".repeat(100_000)).exchangeMessages())
+                .containsExactly("E 54000", "Z I");
+        byte[] parameter = RawClient.encodeText(" ".repeat(500_000) + "7");
+        Object[] bindFields = {"", "", (short) 0, (short) 1, parameter.length, parameter, (short) 0};
+        RawClient other = openSession();
+        other.addMessage('Q', "begin").exchangeMessages();
+        assertThat(other.addMessage('P', "", "echo", (short) 0)
+                        .addMessage('B', bindFields)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("1", "2", "Z T");
+        assertThat(client.addMessage('P', "", "echo", (short) 0)
+                        .addMessage('B', bindFields)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("1", "E 53000", "Z I");
+        other.addMessage('Q', "commit").exchangeMessages();
+        assertThat(client.addMessage('B', bindFields).addMessage('S').exchangeMessages())
+                .containsExactly("2", "Z I");
+    }
+
+    @Test
     void onlyTheExecuteBeforeSyncEndsTheImplicitTransaction() throws IOException {
         openSession()
                 .addPortal("", "count 1")
@@ -186,7 +247,7 @@ class ProtocolServerTest {
 
     @Test
     void limitsSessionsAndUnauthenticatedConnections() throws IOException {
-        restartServer(new ProtocolOptions(ADDRESS, 1, 2, LONG_TIMEOUT, LONG_TIMEOUT, null));
+        restartServer(new ProtocolOptions(ADDRESS, 1, 2, LONG_TIMEOUT, LONG_TIMEOUT, null, Long.MAX_VALUE));
         openSession();
         assertThat(connectClient().logIn("admin", ScriptedService.PASSWORD, "")).endsWith("E 53300", "closed");
         for (int count = 0; count < 2; count++) {
@@ -199,13 +260,13 @@ class ProtocolServerTest {
 
     @Test
     void disconnectsAClientThatNeverLogsIn() throws IOException {
-        restartServer(new ProtocolOptions(ADDRESS, 1, 1, SHORT_TIMEOUT, LONG_TIMEOUT, null));
+        restartServer(new ProtocolOptions(ADDRESS, 1, 1, SHORT_TIMEOUT, LONG_TIMEOUT, null, Long.MAX_VALUE));
         assertThat(connectClient().readResponse()).isEqualTo("closed");
     }
 
     @Test
     void disconnectsAClientThatNeverReads() throws IOException {
-        restartServer(new ProtocolOptions(ADDRESS, 1, 1, LONG_TIMEOUT, SHORT_TIMEOUT, null));
+        restartServer(new ProtocolOptions(ADDRESS, 1, 1, LONG_TIMEOUT, SHORT_TIMEOUT, null, Long.MAX_VALUE));
         openSession().addMessage('Q', "count 100000;".repeat(1000)).sendPending();
         await().atMost(LONG_TIMEOUT).until(() -> server.getSessionCount() == 0);
     }

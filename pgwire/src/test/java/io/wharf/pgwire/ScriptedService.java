@@ -1,6 +1,7 @@
 package io.wharf.pgwire;
 
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -27,7 +28,7 @@ import java.util.stream.LongStream;
 
 /**
  * A service with a tiny language: "count N" yields N rows, "echo" yields its integer parameter, "copy" reads COPY
- * input, "begin" and "commit" change the status, "fail" raises 22012, "write" runs out of memory after its commit, and anything else is a syntax error.
+ * input, "begin" and "commit" change the status, "conflict" makes the commit fail, "fail" raises 22012, "write" runs out of memory after its commit, and anything else is a syntax error.
  */
 final class ScriptedService implements SqlService {
     static final String PASSWORD = "secret";
@@ -72,6 +73,11 @@ final class ScriptedService implements SqlService {
         @Override
         public List<SqlType> getParameterTypes() {
             return text.equals("echo") ? List.of(SqlType.INTEGER) : List.of();
+        }
+
+        @Override
+        public boolean isQuery() {
+            return text.startsWith("count");
         }
 
         @Override
@@ -120,6 +126,7 @@ final class ScriptedService implements SqlService {
         private final SessionClient client;
         private TransactionStatus status = TransactionStatus.IDLE;
         private boolean committed;
+        private boolean conflicts;
 
         ScriptedSession(SessionClient client) {
             this.client = client;
@@ -127,7 +134,7 @@ final class ScriptedService implements SqlService {
 
         @Override
         public List<ParsedStatement> parseStatements(String sql) {
-            if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail|write)(;|$))*+")) {
+            if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail|write|conflict)(;|$))*+")) {
                 throw new WharfException(SqlState.SYNTAX_ERROR, "syntax error");
             }
             return Arrays.stream(sql.split(";", -1))
@@ -158,6 +165,7 @@ final class ScriptedService implements SqlService {
                     committed = true;
                     throw new OutOfMemoryError("injected");
                 }
+                case "conflict" -> conflicts = true;
                 case "begin" -> status = TransactionStatus.IN_TRANSACTION;
                 case "commit" -> {
                     status = TransactionStatus.IDLE;
@@ -174,8 +182,13 @@ final class ScriptedService implements SqlService {
                             Set.of(),
                             Set.of(),
                             Set.of());
-                    client.receiveCopy("t", COLUMNS, options)
-                            .readAllBatches()
+                    CancellationPoints.runCancellable(
+                                    () -> {
+                                        if (events.contains("cancel")) {
+                                            throw new WharfException(SqlState.QUERY_CANCELED, "cancelled");
+                                        }
+                                    },
+                                    client.receiveCopy("t", COLUMNS, options)::readAllBatches)
                             .forEach(batch -> events.add("copied " + batch.rowCount()));
                 }
                 default -> {
@@ -203,6 +216,10 @@ final class ScriptedService implements SqlService {
 
         @Override
         public void finishImplicitTransaction() {
+            if (conflicts) {
+                conflicts = false;
+                throw new WharfException(SqlState.SERIALIZATION_FAILURE, "conflict");
+            }
             events.add("finish");
         }
 

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -96,17 +97,23 @@ public final class DatabaseState implements DatabaseSnapshot {
     /**
      * Loads the delete files of {@code changes} and merges them with this state's masks ahead of time. Checking and
      * applying {@code changes} to a descendant then need no I/O, and take time in what changed since this state.
+     *
+     * @return an object that keeps the files loaded while it is reachable
      */
-    public void prefetchDeletes(TransactionChanges changes) {
+    @CanIgnoreReturnValue
+    public Object prefetchDeletes(TransactionChanges changes) {
+        List<Object> retentions = new ArrayList<>();
         for (TableWrite write : changes.getWritesList()) {
             TableState table = tables.get(write.getTableId());
             for (ObjectReference object : write.getDeleteFilesList()) {
                 DeleteFile file = getStorage().loadDeleteFile(object);
+                retentions.add(getStorage().retainDeleteFile(object, file));
                 if (table != null) {
                     table.prepareDeletes(file);
                 }
             }
         }
+        return retentions;
     }
 
     /** Returns the data files and key indexes that this state refers to. */

@@ -2,9 +2,11 @@ package io.wharf.table;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.wharf.table.encoding.RowIdSet;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 
@@ -16,7 +18,12 @@ final class DeleteFileCache {
     private static final int BYTES_PER_SLOT = 48;
     private static final Duration EXPIRY = Duration.ofMinutes(5);
 
+    private record Retention(DeleteFile file) {}
+
     private final Cache<String, DeleteFile> files;
+    /** The files of the commits that wait for their check, which need not fit the capacity together. */
+    private final Map<String, Retention> retentions =
+            new MapMaker().weakValues().makeMap();
 
     DeleteFileCache(long capacityBytes) {
         int maxSlotCount = (int) (capacityBytes / BYTES_PER_SLOT);
@@ -33,12 +40,18 @@ final class DeleteFileCache {
     }
 
     boolean containsFile(String key) {
-        return files.getIfPresent(key) != null;
+        return files.getIfPresent(key) != null || retentions.containsKey(key);
+    }
+
+    /** Returns an object that keeps {@code file} loaded while it is reachable. */
+    Object retainFile(String key, DeleteFile file) {
+        return retentions.computeIfAbsent(key, _ -> new Retention(file));
     }
 
     DeleteFile loadFile(String key, Supplier<RowIdSet> loader) {
+        Retention retention = retentions.get(key);
         try {
-            return files.get(key, () -> new DeleteFile(loader.get()));
+            return files.get(key, () -> retention != null ? retention.file : new DeleteFile(loader.get()));
         } catch (ExecutionException | UncheckedExecutionException exception) {
             throw exception.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(exception);
         }

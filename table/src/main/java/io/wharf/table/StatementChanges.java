@@ -6,6 +6,7 @@ import io.wharf.table.key.KeyBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** The rows that one statement wrote to one table: those in which {@code after} differs from {@code before}. Both have one base. */
@@ -44,10 +45,33 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     /** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
     public Predicate<DatabaseState> createLivenessTest() {
         long id = tableId;
-        RowIdSet rowIds = MaskEdits.findDeletedIds(getView(after), getView(before));
+        RowIdSet rowIds =
+                MaskEdits.findDeletedIds(getView(after), getView(before)).union(findIdsBehindStagedRows());
         return state -> rowIds.isEmpty()
                 || (state.findTableState(id) != null
                         && state.getTableState(id).deleteIds(rowIds).isPresent());
+    }
+
+    /** Returns the ids of the committed rows whose keys the statement changed after an earlier statement had. */
+    private RowIdSet findIdsBehindStagedRows() {
+        StagedTable staged = after.getStagedTable(tableId);
+        if (!hasEarlierRows() || !staged.sharesKeys(before.getBase().findTableState(tableId), getView(before))) {
+            return RowIdSet.EMPTY;
+        }
+        TableState committed = getCommitted(before);
+        MaskEdits edits = new MaskEdits(committed);
+        for (TableSegment previous : getView(before).listSegments(RowIdSpace.STAGED)) {
+            TableSegment current = Objects.requireNonNullElse(
+                    getView(after).getTree().findSegment(previous.getFirstRowId()),
+                    Objects.requireNonNullElse(staged.movedChunk(), previous));
+            int[] positions = current.getMask().subtractMask(previous.getMask());
+            if (positions.length > 0) {
+                RowBatch keys = RowReader.readPositions(
+                        previous.asSegment().data(), getView(before).getKeyColumns(), positions);
+                Arrays.stream(RowReader.findAddresses(committed, keys)).forEach(edits::deleteRow);
+            }
+        }
+        return MaskEdits.findDeletedIds(edits.buildTable(), committed);
     }
 
     /** Returns whether earlier statements have uncommitted rows in the table. */

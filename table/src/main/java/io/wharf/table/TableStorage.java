@@ -284,6 +284,11 @@ public final class TableStorage implements AutoCloseable {
         return deleteFiles.containsFile(object.getKey());
     }
 
+    /** See {@link DeleteFileCache#retainFile}. */
+    Object retainDeleteFile(ObjectReference object, DeleteFile file) {
+        return deleteFiles.retainFile(object.getKey(), file);
+    }
+
     DeleteFile loadDeleteFile(ObjectReference object) {
         return deleteFiles.loadFile(object.getKey(), () -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
     }

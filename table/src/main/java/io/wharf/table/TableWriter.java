@@ -21,6 +21,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TableWriter implements AutoCloseable {
     static final long INLINE_BYTE_LIMIT = 2 << 20;
 
+    /** Bounds the inline rows of all tables, which the owner receives in one request. */
+    private static final long TRANSACTION_INLINE_BYTE_LIMIT = 8 << 20;
+    /** The description of a file would be about as large as these rows. */
+    private static final long ALWAYS_INLINE_BYTES = 4 << 10;
     /** See {@link #extendInlineLimit}. */
     private static final int CATCH_UP_INLINE_FACTOR = 3;
 
@@ -205,7 +209,17 @@ public final class TableWriter implements AutoCloseable {
         return fileWriter.getFileCount() == 0
                 && fileWriter.getBufferedRowCount() + additionalRowCount
                         <= limitFactor * storage.getOptions().inlineRowLimit()
-                && fileWriter.getBufferedBytes() + additionalBytes <= limitFactor * INLINE_BYTE_LIMIT;
+                && fitsByteLimits(fileWriter.getBufferedBytes() + additionalBytes, limitFactor);
+    }
+
+    private boolean fitsByteLimits(long sizeBytes, int limitFactor) {
+        return sizeBytes <= ALWAYS_INLINE_BYTES
+                || (sizeBytes <= limitFactor * INLINE_BYTE_LIMIT
+                        && sizeBytes
+                                        + workspace.computeInlineBytes()
+                                        - workspace.getInlineBytes(
+                                                original.getDefinition().id())
+                                <= limitFactor * TRANSACTION_INLINE_BYTE_LIMIT);
     }
 
     private BitSet appendRowsWithNewKeys(RowBatch rows) {

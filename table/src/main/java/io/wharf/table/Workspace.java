@@ -92,6 +92,16 @@ public final class Workspace {
         return false;
     }
 
+    /** Returns the size of the staged rows that are in memory. */
+    public long computeInlineBytes() {
+        return stagedTables.keySet().stream().mapToLong(this::getInlineBytes).sum();
+    }
+
+    long getInlineBytes(long tableId) {
+        TableSegment chunk = view.getTableState(tableId).findLastChunk(RowIdSpace.STAGED);
+        return chunk == null ? 0 : ((MemoryChunk) chunk.getRows()).getSizeBytes();
+    }
+
     /** Returns about how many more rows of the table, like those staged so far, can be updated before a file is uploaded. */
     public int estimateInlineCapacity(long tableId) {
         TableState table = view.findTableState(tableId);

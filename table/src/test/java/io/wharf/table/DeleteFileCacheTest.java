@@ -3,10 +3,27 @@ package io.wharf.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.table.encoding.RowIdSet;
+import java.lang.ref.Reference;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DeleteFileCacheTest {
+    @Test
+    void keepsRetainedFilesBeyondCapacity() {
+        DeleteFileCache cache = new DeleteFileCache(480);
+        RowIdSet.Builder builder = new RowIdSet.Builder();
+        LongStream.range(0, 50).forEach(word -> builder.addId(word * 2 * Long.SIZE));
+        RowIdSet ids = builder.build();
+        List<String> keys =
+                LongStream.range(0, 20).mapToObj(index -> "file-" + index).toList();
+        List<Object> retentions = keys.stream()
+                .map(key -> cache.retainFile(key, cache.loadFile(key, () -> ids)))
+                .toList();
+        assertThat(keys).allMatch(cache::containsFile);
+        Reference.reachabilityFence(retentions);
+    }
+
     @Test
     void newFileDisplacesFrequentlyUsedOnes() {
         DeleteFileCache cache = new DeleteFileCache(48_000);

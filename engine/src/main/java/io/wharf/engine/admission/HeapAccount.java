@@ -13,13 +13,17 @@ public final class HeapAccount {
     private final AtomicLong usedBytes = new AtomicLong();
 
     /** @param subject the plural noun phrase with which a refusal names the purpose */
-    HeapAccount(String subject, long limitBytes) {
+    public HeapAccount(String subject, long limitBytes) {
         this.subject = subject;
         this.limitBytes = limitBytes;
     }
 
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
     /** Adds {@code sizeBytes}, or throws 53000 if that exceeds the limit. */
-    void acquireBytes(long sizeBytes) {
+    public void acquireBytes(long sizeBytes) {
         if (usedBytes.addAndGet(sizeBytes) > limitBytes) {
             addBytes(-sizeBytes);
             throw createRefusal();

@@ -31,6 +31,10 @@ public final class WriteAdmission {
         return new WriteReservation(this);
     }
 
+    long getTransactionShareBytes() {
+        return Math.max(limits.maxBufferedBytes() / 2, 4 * BULK_THRESHOLD_BYTES);
+    }
+
     void acquireBytes(long sizeBytes) {
         heapAccount.acquireBytes(sizeBytes);
     }

@@ -67,6 +67,30 @@ public final class WriteReservation {
         }
     }
 
+    /** Releases up to {@code sizeBytes}, which may be negative. */
+    public void releaseBytes(long sizeBytes) {
+        long releasedBytes = Math.clamp(sizeBytes, 0, acquiredBytes);
+        admission.releaseBytes(releasedBytes);
+        acquiredBytes -= releasedBytes;
+    }
+
+    /** Releases the heap for the changes of a finished bulk statement, which are in files. */
+    public void releaseBulkChanges() {
+        if (changeBytes > WriteAdmission.BULK_THRESHOLD_BYTES) {
+            changeBytes = 0;
+            releaseBytes(acquiredBytes - retainedBytes - indexedBytes);
+        }
+    }
+
+    public long getAcquiredBytes() {
+        return acquiredBytes;
+    }
+
+    /** Returns whether this reservation is too large for what one transaction keeps in order to catch up. */
+    public boolean exceedsTransactionShare() {
+        return acquiredBytes > admission.getTransactionShareBytes();
+    }
+
     /** Moves the reserved heap to {@code total}, or to a new reservation if it is null, and returns that. */
     public WriteReservation transferTo(@Nullable WriteReservation total) {
         WriteReservation merged = total != null ? total : new WriteReservation(admission);

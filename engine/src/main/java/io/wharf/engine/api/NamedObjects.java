@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One session's prepared statements or portals, by name. Those with a name other than "" count against limits. */
+/** One session's prepared statements or portals, by name.  */
 public final class NamedObjects<T> {
     private record Entry<T>(T value, SqlSession.Retention retention) {}
 
@@ -38,7 +38,7 @@ public final class NamedObjects<T> {
             throw new WharfException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + maxCount + " " + subject);
         }
-        entriesByName.put(name, new Entry<>(value, name.isEmpty() ? () -> {} : retain.get()));
+        entriesByName.put(name, new Entry<>(value, retain.get()));
     }
 
     /** Closes the object, and returns whether there was one. */

@@ -29,6 +29,11 @@ public interface SqlSession extends AutoCloseable {
         @Nullable
         List<ResultColumn> getResultColumns();
 
+        /** Returns whether the statement is a query that writes nothing. */
+        default boolean isQuery() {
+            return false;
+        }
+
         /** Returns whether the statement is COPY FROM STDIN. */
         default boolean receivesCopyData() {
             return false;

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,18 @@ import org.jspecify.annotations.Nullable;
  * neither a cancel request nor the timeout affects it.
  */
 final class ActiveStatement {
+    private enum RequestState {
+        IDLE,
+        RUNNING,
+        CANCELLED
+    }
+
+    /** A cancel request that arrives between two statements of a query string or pipeline applies to the next. */
+    private final AtomicReference<RequestState> requestState = new AtomicReference<>(RequestState.IDLE);
+
     private final ScheduledExecutorService timer;
     private volatile @Nullable StatementRun run;
-    private volatile boolean preparationCancelled;
+
     private volatile @Nullable StatementRun resumedRun;
     private @Nullable ScheduledFuture<?> timeout;
 
@@ -32,6 +42,11 @@ final class ActiveStatement {
         }
         deactivateRun();
         run = newRun;
+        startTimeout(newRun);
+        continueRequest();
+    }
+
+    private void startTimeout(StatementRun newRun) {
         long timeoutMillis = newRun.getSettingValues().getStatementTimeoutMillis();
         if (timeoutMillis > 0) {
             timeout =
@@ -45,7 +60,22 @@ final class ActiveStatement {
         StatementRun currentRun = run;
         if (currentRun != null) {
             currentRun.getCancellation().throwIfCancelled();
+            if (timeout == null) {
+                startTimeout(currentRun);
+            }
         }
+    }
+
+    /** Throws 57014 if a cancel request has arrived since the first call after {@link #finishRequest}. */
+    void continueRequest() {
+        if (requestState.compareAndExchange(RequestState.IDLE, RequestState.RUNNING) == RequestState.CANCELLED) {
+            throw createCancellation("user request");
+        }
+    }
+
+    void finishRequest() {
+        deactivateRun();
+        requestState.set(RequestState.IDLE);
     }
 
     boolean hasTimedOut() {
@@ -55,12 +85,10 @@ final class ActiveStatement {
     /** Runs {@code work}, which has no {@link StatementRun}, until it is cancelled or {@code timeoutMillis} pass. 0 is no timeout. */
     <T> T runPreparation(long timeoutMillis, Supplier<T> work) {
         long startNanos = System.nanoTime();
-        preparationCancelled = false;
+        continueRequest();
         return CancellationPoints.runCancellable(
                 () -> {
-                    if (preparationCancelled) {
-                        throw createCancellation("user request");
-                    }
+                    continueRequest();
                     if (timeoutMillis > 0
                             && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
                         throw createCancellation("statement timeout");
@@ -80,6 +108,11 @@ final class ActiveStatement {
         }
         run = null;
         resumedRun = null;
+        stopTimeout();
+    }
+
+    /** Call it when the active statement has finished. Its timeout starts again if the commit resumes a statement. */
+    void stopTimeout() {
         if (timeout != null) {
             timeout.cancel(false);
             timeout = null;
@@ -94,7 +127,7 @@ final class ActiveStatement {
 
     /** Any thread may call this. */
     void cancelRun() {
-        preparationCancelled = true;
+        requestState.compareAndSet(RequestState.RUNNING, RequestState.CANCELLED);
         cancelRun(run, "user request");
     }
 

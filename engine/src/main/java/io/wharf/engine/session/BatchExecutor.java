@@ -29,7 +29,7 @@ record BatchExecutor(SessionState session) {
         StatementRun run = createRun(executions.getFirst(), new Cancellation());
         session.activeStatement.activateRun(run);
         BoundPlan plan = run.getStatement().getLastPlan();
-        session.transactions.requireWritable(((Write) plan.getCommand()).kind().name());
+        run.requireWritable(((Write) plan.getCommand()).kind().name());
         StatementBatch batch = new StatementBatch();
         for (SqlSession.Execution execution : executions) {
             batch.addExecution(
@@ -58,6 +58,7 @@ record BatchExecutor(SessionState session) {
         if (endsTransaction) {
             session.transactions.commitTransaction();
         }
+        session.activeStatement.stopTimeout();
         return batch.splitOutcome((Write) statement.getPlan().getCommand(), statement.reportOutcome()).stream()
                 .map(outcome -> Results.createBuffered(outcome.commandTag(), outcome.listReturnedRows()))
                 .toList();

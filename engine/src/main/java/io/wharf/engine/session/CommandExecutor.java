@@ -108,6 +108,7 @@ final class CommandExecutor {
             default -> {
                 Transaction transaction = session.transactions.getTransaction();
                 WriteStatement write = executeWrite(run, endsTransaction);
+                session.activeStatement.stopTimeout();
                 yield Results.createForWrite(write, transaction.prefersWithheldResults());
             }
         };
@@ -118,10 +119,12 @@ final class CommandExecutor {
         if (rowLocks.isEmpty()) {
             return startQuery(run, endsTransaction);
         }
-        session.transactions.requireWritable("SELECT FOR UPDATE");
+
         StatementHandle lock =
                 prepareStatement(rowLocks.getFirst(), run.getStatement().getParameterTypes());
-        executeWrite(new StatementRun(session, lock, run.getParameters(), run.getCancellation()), false);
+        StatementRun lockRun = new StatementRun(session, lock, run.getParameters(), run.getCancellation());
+        lockRun.requireWritable("SELECT FOR UPDATE");
+        executeWrite(lockRun, false);
         return session.transactions
                 .getTransaction()
                 .runOnCurrentSnapshot(
@@ -214,7 +217,7 @@ final class CommandExecutor {
 
     private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
-        session.transactions.requireWritable(getCommandName(plan.getCommand()));
+        run.requireWritable(getCommandName(plan.getCommand()));
         Transaction transaction = session.transactions.getTransaction();
         WriteReservation reservation = session.services.admission().createReservation();
         WriteStatement statement;
@@ -245,7 +248,8 @@ final class CommandExecutor {
         return new CopyInput(
                 copy.columns(),
                 session.client.receiveCopy(copy.insert().table().name(), copy.columns(), copy.options()),
-                reservation);
+                reservation,
+                run.getCancellation());
     }
 
     private StatementResult executeExplain(StatementRun run, Command.Explain explain) {

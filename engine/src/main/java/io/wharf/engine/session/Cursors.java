@@ -7,7 +7,9 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.sql.command.ResultColumn;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,8 +34,11 @@ final class Cursors {
 
         RowBatch batch = new RowBatch(List.of(), 0);
         int nextRowIndex;
-        /** Whether a read has thrown, after which the position in the result is unknown. */
+        /** Whether the cursor is closed or a read has thrown, after which the position in the result is unknown. */
         boolean failed;
+
+        @Nullable
+        Fetch lastFetch;
 
         Cursor(long number, List<ResultColumn> columns, boolean withHold, RowStream rows) {
             this.number = number;
@@ -66,11 +71,67 @@ final class Cursors {
             return rowCount == batch.rowCount() ? batch : batch.gather(rowIndexes, rowCount);
         }
 
+        void finishFetch() {
+            if (lastFetch != null) {
+                lastFetch.readRemainingRows();
+                lastFetch = null;
+            }
+        }
+
         void close() {
+            failed = true;
             rows.close();
             if (heldRows != null) {
                 heldRows.releaseAll();
             }
+        }
+    }
+
+    /** The rows of one FETCH, which a portal with a row limit may read in part. */
+    private final class Fetch implements RowStream {
+        private final String cursorName;
+        private final Cursor cursor;
+        private final Deque<RowBatch> unreadBatches = new ArrayDeque<>(0);
+        private final WriteReservation reservation = admission.createReservation();
+        private long remainingCount;
+        private boolean closed;
+
+        Fetch(String cursorName, Cursor cursor, long rowCount) {
+            this.cursorName = cursorName;
+            this.cursor = cursor;
+            this.remainingCount = rowCount;
+        }
+
+        @Override
+        public @Nullable RowBatch readBatch() {
+            return unreadBatches.isEmpty() ? readCursor() : unreadBatches.remove();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            unreadBatches.clear();
+            reservation.releaseAll();
+        }
+
+        /** Moves the cursor past the rows of this FETCH. */
+        void readRemainingRows() {
+            for (RowBatch batch = readCursor(); batch != null; batch = readCursor()) {
+                if (!closed) {
+                    unreadBatches.add(batch);
+                    reservation.addRetainedRows(batch.getSizeBytes());
+                }
+            }
+        }
+
+        private @Nullable RowBatch readCursor() {
+            if (remainingCount == 0) {
+                return null;
+            }
+            requireUsable(cursorName, cursor);
+            RowBatch batch = cursor.readRows(remainingCount);
+            remainingCount = batch == null ? 0 : remainingCount - batch.rowCount();
+            return batch;
         }
     }
 
@@ -114,17 +175,9 @@ final class Cursors {
     RowStream fetchRows(String name, long maxRowCount) {
         Cursor cursor = getCursor(name);
         requireUsable(name, cursor);
-        return new RowStream() {
-            private long remainingCount = maxRowCount;
-
-            @Override
-            public @Nullable RowBatch readBatch() {
-                requireUsable(name, cursor);
-                RowBatch batch = remainingCount == 0 ? null : cursor.readRows(remainingCount);
-                remainingCount -= batch == null ? 0 : batch.rowCount();
-                return batch;
-            }
-        };
+        cursor.finishFetch();
+        cursor.lastFetch = new Fetch(name, cursor, maxRowCount);
+        return cursor.lastFetch;
     }
 
     void closeCursor(String name) {
@@ -157,6 +210,7 @@ final class Cursors {
         }
         for (Cursor cursor : uncommittedCursors) {
             if (cursor.withHold && !cursor.failed) {
+                cursor.finishFetch();
                 cursor.heldRows = admission.createReservation();
                 List<RowBatch> batches = new ArrayList<>();
                 for (RowBatch batch = cursor.rows.readBatch(); batch != null; batch = cursor.rows.readBatch()) {

@@ -54,6 +54,7 @@ final class QueryStream implements RowStream {
         try {
             RowBatch batch = rows.readBatch();
             if (batch == null) {
+                activeStatement.stopTimeout();
                 close();
             } else {
                 accountBytes(batch.getSizeBytes() + rows.getBufferedBytes());

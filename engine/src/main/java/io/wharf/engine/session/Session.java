@@ -88,6 +88,7 @@ public final class Session implements SqlSession {
                 return commands.executeStatement(handle, parameters, endsTransaction);
             }
             state.activeStatement.deactivateRun();
+            state.activeStatement.continueRequest();
             StatementResult result = utilities.executeUtility(((UtilityHandle) statement).command(), endsTransaction);
             state.settings.reportChanges(settingReporter);
             return result;
@@ -184,7 +185,7 @@ public final class Session implements SqlSession {
     }
 
     private void becomeIdle() {
-        state.activeStatement.deactivateRun();
+        state.activeStatement.finishRequest();
         state.settings.reportChanges(settingReporter);
     }
 

@@ -7,14 +7,17 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.CommandQueries;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.binder.GeneratedIds;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
+import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
@@ -34,6 +37,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private final StatementHandle statement;
     private final StatementContext context;
     private final Transaction transaction;
+    private final GeneratedIds generatedIds = new GeneratedIds();
     private volatile long changedRowCount;
     private boolean recorded;
     private @Nullable PrivilegeCheck lastCheck;
@@ -84,6 +88,22 @@ final class StatementRun implements StatementScope, SchemaHistory {
         }
     }
 
+    /** Throws 25006 in a read-only transaction, unless the statement changes only rows of a temporary table. */
+    void requireWritable(String commandName) {
+        if (transaction.isReadOnly()
+                && !(writesTemporaryRows(statement.getLastPlan())
+                        && writesTemporaryRows(bindPlan(transaction.peekCatalog(false))))) {
+            session.transactions.requireWritable(commandName);
+        }
+    }
+
+    private boolean writesTemporaryRows(BoundPlan plan) {
+        Write write = CommandQueries.findWrite(plan.getCommand());
+        return write != null
+                && CommandQueries.findSchemaChange(plan.getCommand()) == null
+                && session.isOwnTemporarySchema(write.table().schemaName());
+    }
+
     SettingValues getSettingValues() {
         return context.getSettingValues();
     }
@@ -94,7 +114,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public BoundPlan bindPlan(SchemaCatalog catalog) {
-        BoundPlan plan = statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this);
+        BoundPlan plan = generatedIds.runBinding(
+                () -> statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this));
         pastTables = plan.getBoundStatement().pastTables();
         checkPrivileges(plan, catalog);
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {

@@ -57,6 +57,12 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     }
 
     @Override
+    public boolean isQuery() {
+        return plan.getCommand() instanceof Command.Query
+                && statement.getRowLocks().isEmpty();
+    }
+
+    @Override
     public boolean receivesCopyData() {
         return plan.getCommand() instanceof Command.CopyFrom;
     }

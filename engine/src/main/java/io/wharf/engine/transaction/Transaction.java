@@ -15,6 +15,7 @@ import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Command.IsolationLevel;
+import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.TableVersion;
@@ -52,6 +53,9 @@ public final class Transaction {
     private final List<@Nullable Workspace> savedChanges = new ArrayList<>(0);
 
     private final Map<Long, PinnedSnapshot> pastPins = new HashMap<>(0);
+
+    /** The size of {@link #reservation} at the last savepoint. */
+    private long savedBytes;
 
     private int openStreamCount;
     private int writeCount;
@@ -110,6 +114,13 @@ public final class Transaction {
         if (pin != null && newLevel != isolationLevel) {
             throw new WharfException(
                     SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+        if (!savedChanges.isEmpty() && (newLevel != isolationLevel || (readOnly && !newReadOnly))) {
+            throw new WharfException(
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    newLevel != isolationLevel
+                            ? "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction"
+                            : "cannot set transaction read-write mode inside a read-only transaction");
         }
         if (pin != null && readOnly && !newReadOnly) {
             throw new WharfException(
@@ -248,12 +259,39 @@ public final class Transaction {
                     && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
             pinIsReferenced |= workspace == null || log.isEnabled() || !statement.isSmall();
             workspace = changed;
+        } catch (WharfException e) {
+            recordDuplicateKeyRead(statement, e);
+            throw e;
         } finally {
             recordReads(statement.getPlan());
+            statement.getReservation().releaseBulkChanges();
             reservation = statement.getReservation().transferTo(reservation);
         }
         if (++writeCount > MAX_PREFETCHED_STATEMENT_COUNT) {
             statement.releaseRows();
+        }
+        limitRetainedRows();
+    }
+
+    /** Only the log and the savepoints keep small writes on the heap after they have become files. A large load gives up the log. */
+    private void limitRetainedRows() {
+        if (reservation != null && reservation.exceedsTransactionShare()) {
+            disableCatchUp("holds too many small writes in memory");
+            reservation.releaseBytes(reservation.getAcquiredBytes()
+                    - (savedChanges.isEmpty() ? 0 : savedBytes)
+                    - getWorkspace().computeInlineBytes());
+        }
+    }
+
+    /** Error 23505 tells the client about a row, and a rollback to a savepoint discards the write that would validate it. */
+    private void recordDuplicateKeyRead(WriteStatement statement, WharfException error) {
+        Write write = CommandQueries.findWrite(statement.getPlan().getCommand());
+        if (write != null
+                && pin != null
+                && error.getSqlState() == SqlState.UNIQUE_VIOLATION
+                && isolationLevel == IsolationLevel.SERIALIZABLE) {
+            firstReadVersions.computeIfAbsent(
+                    write.table().id(), tableId -> TableVersion.findVersion(getBase(), tableId));
         }
     }
 
@@ -269,18 +307,19 @@ public final class Transaction {
         log.fixResults();
         pinIsReferenced = true;
         savedChanges.add(workspace);
+        savedBytes = reservation == null ? 0 : reservation.getAcquiredBytes();
     }
 
-    /** Forgets the savepoints from {@code firstIndex} on. */
-    void releaseSavepoints(int firstIndex) {
+    /** Forgets the savepoints from {@code firstIndex} on, and any READ ONLY that was set after them. */
+    void releaseSavepoints(int firstIndex, boolean wasReadOnly) {
+        readOnly = wasReadOnly;
         savedChanges.subList(firstIndex, savedChanges.size()).clear();
     }
 
     void restoreChanges(int savepointIndex, boolean wasReadOnly) {
         disableCatchUp("rolled back to a savepoint");
-        releaseSavepoints(savepointIndex + 1);
+        releaseSavepoints(savepointIndex + 1, wasReadOnly);
         workspace = savedChanges.get(savepointIndex);
-        readOnly = wasReadOnly;
     }
 
     void commitChanges() {

@@ -7,6 +7,7 @@ import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.LoggedStatement;
 import io.wharf.engine.write.LoggedWrite;
 import io.wharf.engine.write.WriteStatement;
+import io.wharf.sql.command.Command;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.time.Duration;
@@ -78,7 +79,9 @@ final class TransactionLog {
         if (isEnabled()) {
             runNanos += durationNanos;
             writes.add(statement);
-            boolean keepsRun = !statement.isSmall() || writes.size() <= MAX_KEPT_SMALL_RUN_COUNT;
+            boolean keepsRun = !statement.isSmall()
+                    || statement.getPlan().getCommand() instanceof Command.CopyFrom
+                    || writes.size() <= MAX_KEPT_SMALL_RUN_COUNT;
             addStatement(new LoggedWrite(statement, before, after, inBlock, keepsRun), before.getBase());
         }
     }
@@ -99,6 +102,7 @@ final class TransactionLog {
         if (isEnabled()) {
             disabledReason = reason;
             writes.forEach(statement -> statement.getReservation().releaseAll());
+            statements.forEach(LoggedStatement::releaseSnapshot);
             writes.clear();
             statements.clear();
         }

@@ -122,7 +122,7 @@ public final class TransactionManager {
     public void releaseSavepoint(String name) {
         requireBlock("RELEASE SAVEPOINT");
         int index = findSavepointIndex(name);
-        getTransaction().releaseSavepoints(index);
+        getTransaction().releaseSavepoints(index, savepoints.get(index).readOnly());
         savepoints.subList(index, savepoints.size()).clear();
     }
 

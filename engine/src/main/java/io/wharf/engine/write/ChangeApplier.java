@@ -55,6 +55,12 @@ final class ChangeApplier implements AutoCloseable {
         scope.reportProgress(writer.getRowCount());
     }
 
+    /** Writes the buffered rows to a file, and lets another bulk statement run until the next {@link #applyBatch}. */
+    void releaseBulkPermit() {
+        writer.getTableWriter().endFile();
+        reservation.finishRun();
+    }
+
     /** Checks the keys, and returns the workspace with the changes. */
     Workspace finishChanges() {
         return writer.getTableWriter().finish();

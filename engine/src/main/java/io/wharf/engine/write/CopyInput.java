@@ -1,18 +1,27 @@
 package io.wharf.engine.write;
 
+import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.sql.command.ResultColumn;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of COPY FROM STDIN. A small input is kept, so that its statement can run again. */
 public final class CopyInput implements AutoCloseable {
+    /** A bulk statement that waits this long for one batch gives up its permit. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Cancellation cancellation;
     private final List<ResultColumn> columns;
-    private final RowStream stream;
+    private RowStream stream;
     private final List<RowBatch> firstBatches;
     private boolean exhausted;
     private boolean fullyBuffered;
@@ -21,7 +30,9 @@ public final class CopyInput implements AutoCloseable {
      * Reads {@code stream} to its end, or until the statement is known to be bulk, and charges the rows to {@code
      * reservation}. A failure closes the stream and releases the reservation.
      */
-    public CopyInput(List<ResultColumn> columns, RowStream stream, WriteReservation reservation) {
+    public CopyInput(
+            List<ResultColumn> columns, RowStream stream, WriteReservation reservation, Cancellation cancellation) {
+        this.cancellation = cancellation;
         this.columns = columns;
         this.stream = stream;
         try {
@@ -43,11 +54,14 @@ public final class CopyInput implements AutoCloseable {
         return columns;
     }
 
-    /** Passes the rows to {@code consumer} in chunks of bounded size. */
-    void forEachChunk(Consumer<List<RowBatch>> consumer) {
+    /** Passes the rows to {@code consumer} in chunks of bounded size, and runs {@code idleAction} while the client sends none. */
+    void forEachChunk(Consumer<List<RowBatch>> consumer, Runnable idleAction) {
         consumer.accept(firstBatches);
+        if (!fullyBuffered) {
+            firstBatches.clear();
+        }
         while (!exhausted) {
-            RowBatch batch = stream.readBatch();
+            RowBatch batch = readBatch(idleAction);
             exhausted = batch == null;
             if (batch != null) {
                 consumer.accept(List.of(batch));
@@ -58,12 +72,32 @@ public final class CopyInput implements AutoCloseable {
     @Override
     public void close() {
         stream.close();
+        // The transaction's log outlives the stream, whose buffers no budget covers.
+        stream = () -> {
+            throw new IllegalStateException("the input of COPY is closed");
+        };
+    }
+
+    private @Nullable RowBatch readBatch(Runnable idleAction) {
+        long startNanos = System.nanoTime();
+        return CancellationPoints.runCancellable(
+                        () -> {
+                            cancellation.throwIfCancelled();
+                            if (System.nanoTime() - startNanos > IDLE_TIMEOUT.toNanos()) {
+                                var _ = CancellationPoints.runCancellable(cancellation::throwIfCancelled, () -> {
+                                    idleAction.run();
+                                    return true;
+                                });
+                            }
+                        },
+                        () -> Optional.ofNullable(stream.readBatch()))
+                .orElse(null);
     }
 
     private List<RowBatch> readFirstBatches(WriteReservation reservation) {
         List<RowBatch> batches = new ArrayList<>();
         for (long sizeBytes = 0; sizeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES; ) {
-            RowBatch batch = stream.readBatch();
+            RowBatch batch = readBatch(() -> {});
             if (batch == null) {
                 exhausted = true;
                 break;

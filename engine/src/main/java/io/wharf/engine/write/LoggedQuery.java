@@ -4,6 +4,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.incremental.PlanRunner;
 import io.wharf.engine.incremental.ResultRows;
 import io.wharf.engine.incremental.SnapshotChange;
@@ -33,7 +34,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     private final BoundPlan plan;
     private final StatementScope scope;
     private final QueryExecutor executor;
-    private final WriteAdmission admission;
+    private final WriteReservation reservation;
     private RowStream source;
     private final Deque<RowBatch> unsentBatches = new ArrayDeque<>(0);
     private @Nullable DatabaseSnapshot snapshot;
@@ -59,7 +60,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
         this.snapshot = snapshot;
         this.source = source;
         this.executor = executor;
-        this.admission = admission;
+        this.reservation = admission.createReservation();
     }
 
     /** Reads ahead, and returns whether the whole result is kept. Until it is read, a catch-up may then replace it. */
@@ -104,6 +105,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
     public void releaseSnapshot() {
         snapshot = null;
         change = null;
+        reservation.releaseAll();
     }
 
     @Override
@@ -131,7 +133,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
                     query,
                     Objects.requireNonNullElse(snapshot, before.getSnapshot()),
                     new PlanRunner(executor, scope::createContext),
-                    admission.createReservation());
+                    reservation);
         }
         change.advanceTo(before.getSnapshot());
         if (!hasUntracedChange && !change.affectsPlan(query) && !UntracedInputs.mayAffectPlan(plan, catalogChanged)) {

@@ -102,7 +102,10 @@ public final class StatementBatch {
     }
 
     void releaseRows() {
-        variants.forEach(variant -> variant.sourceRows = null);
+        variants.stream()
+                .filter(variant -> variant.sourceRows != null
+                        && !variant.sourceRows.getWrite().hasVolatileSource())
+                .forEach(variant -> variant.sourceRows = null);
     }
 
     Result runExecutions(Write write, Workspace workspace, WriteReservation reservation) {

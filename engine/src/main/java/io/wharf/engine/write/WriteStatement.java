@@ -124,9 +124,11 @@ public final class WriteStatement {
         return outcome.rowCount() < listedRowCount;
     }
 
-    /** Frees the rows that make another run of a point write cheaper. */
+    /** Frees the rows that make another run of a point write cheaper, unless they have generated values. */
     public void releaseRows() {
-        sourceRows = null;
+        if (sourceRows != null && !sourceRows.getWrite().hasVolatileSource()) {
+            sourceRows = null;
+        }
         if (batch != null) {
             batch.releaseRows();
         }
@@ -366,8 +368,10 @@ public final class WriteStatement {
         if (!((Command.CopyFrom) command).columns().equals(copyInput.getColumns())) {
             throw new WharfException(SqlState.SERIALIZATION_FAILURE, "the table's columns changed during COPY");
         }
-        copyInput.forEachChunk(batches -> applier.applyChanges(
-                query.execute(scope.createContext(snapshot, Map.of(Command.CopyFrom.INPUT_NAME, batches)))));
+        copyInput.forEachChunk(
+                batches -> applier.applyChanges(
+                        query.execute(scope.createContext(snapshot, Map.of(Command.CopyFrom.INPUT_NAME, batches)))),
+                applier::releaseBulkPermit);
     }
 
     private void setOutcome(WriteOutcome newOutcome) {

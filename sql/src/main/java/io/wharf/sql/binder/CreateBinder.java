@@ -20,7 +20,6 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -31,7 +30,6 @@ import java.util.stream.Collectors;
 
 /** Binds CREATE SCHEMA, CREATE TABLE and CREATE VIEW. */
 final class CreateBinder {
-    private static final SecureRandom RELATION_IDS = new SecureRandom();
 
     private final BindContext context;
     private final SchemaCatalog catalog;
@@ -41,10 +39,6 @@ final class CreateBinder {
         this.context = context;
         this.catalog = context.getEnvironment().catalog();
         this.relations = context.getRelations();
-    }
-
-    private static long createRelationId() {
-        return RELATION_IDS.nextLong(1, Long.MAX_VALUE);
     }
 
     Command bindCreateSchema(SchemaSyntax.CreateSchema create) {
@@ -128,7 +122,7 @@ final class CreateBinder {
     /** Returns a table with a new id, the name of {@code relation}, and no columns. */
     TableDefinition defineEmptyTable(SchemaSyntax.NewRelation relation) {
         return new TableDefinition(
-                createRelationId(),
+                GeneratedIds.generateId(),
                 selectSchema(relation.name(), relation.temporary()),
                 relation.name().getLastPart(),
                 List.of(),

@@ -9,14 +9,13 @@ import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** Defines the generators of serial and identity columns, and binds their values. */
 final class Identities {
-    private static final SecureRandom COUNTER_IDS = new SecureRandom();
+
     private static final Map<TypeKind, Long> MAX_VALUES = Map.of(
             TypeKind.SMALLINT,
             (long) Short.MAX_VALUE,
@@ -41,12 +40,7 @@ final class Identities {
     static Identity restartIdentity(ColumnDefinition column, Identity identity, long value) {
         checkRange(column, value);
         return new Identity(
-                column.id(),
-                identity.kind(),
-                COUNTER_IDS.nextLong(1, Long.MAX_VALUE),
-                identity.start(),
-                value,
-                identity.increment());
+                column.id(), identity.kind(), GeneratedIds.generateId(), identity.start(), value, identity.increment());
     }
 
     /** Throws 22023 unless a generator of {@code column} can start at {@code value}. */

@@ -76,7 +76,7 @@ final class MergeBinder {
         // In another join, one source row may insert the primary key of a row that another one deletes.
         boolean keepsKey = listRows(actions, "UPDATE").stream()
                         .allMatch(row -> KeyAnalysis.keepsPrimaryKey(table, oldRow, row, keys))
-                && (joinsOnKey
+                && ((joinsOnKey && !mayDeleteInsertedKey(condition, keys))
                         || listRows(actions, "DELETE").isEmpty()
                         || insertedRows.stream().allMatch(this::hasGeneratedKey));
         // The row of a DELETE is needed only by RETURNING. An INSERT comes first, as in the plan of an upsert.
@@ -110,6 +110,24 @@ final class MergeBinder {
                         && joinsOnKey
                         && Expressions.splitConjuncts(condition).size()
                                 == keys.sourceKeys().size());
+    }
+
+    /** With further conditions than the key's equalities, a source row can be unmatched although the target has its key. */
+    private boolean mayDeleteInsertedKey(Expression condition, WriteKeys keys) {
+        List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+        boolean deletesUnmatchedRows = merge.clauses().stream()
+                .anyMatch(clause -> clause.matchKind() == MatchKind.NOT_MATCHED_BY_SOURCE
+                        && clause.action() != null
+                        && !(clause.action() instanceof WriteSyntax.Update));
+        // A condition on the target alone has one value for all source rows with the key.
+        return conjuncts.stream()
+                        .filter(conjunct -> deletesUnmatchedRows
+                                || !scan.columns().containsAll(Expressions.getReferencedSymbols(conjunct)))
+                        .count()
+                > keys.sourceKeys().stream()
+                        .filter(key -> deletesUnmatchedRows
+                                || !Expressions.getReferencedSymbols(key).isEmpty())
+                        .count();
     }
 
     private static List<List<Expression>> listRows(List<Action> actions, String actionName) {

@@ -1,0 +1,72 @@
+package io.wharf.pgwire;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.admission.HeapAccount;
+import io.wharf.engine.api.SqlSession;
+
+/** The heap that one connection has reserved for its current message, and for what is parsed from it. */
+final class MessageMemory {
+    /** Shorter messages are never refused, so that a client can always end its transaction. */
+    private static final int MAX_UNACCOUNTED_LENGTH = MessageReader.MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+    /** The buffer, the decoded text, and a value that is parsed from it. */
+    private static final long BYTES_PER_MESSAGE_BYTE = 4;
+    /** The token, and its nodes in the syntax tree and the plan. */
+    private static final long BYTES_PER_TOKEN = 100;
+
+    private final HeapAccount account;
+    private long reservedBytes;
+
+    MessageMemory(HeapAccount account) {
+        this.account = account;
+    }
+
+    /** Throws 53000 if other connections have reserved too much, and 54000 if the message can never fit. */
+    void reserveMessage(int length) {
+        if (length > MAX_UNACCOUNTED_LENGTH) {
+            reserveBytes(BYTES_PER_MESSAGE_BYTE * length);
+        }
+    }
+
+    /** Reserves the heap for parsing and binding {@code sql}. Throws as {@link #reserveMessage} does. */
+    void reserveSyntaxTree(String sql) {
+        if (sql.length() > MAX_UNACCOUNTED_LENGTH) {
+            reserveBytes(BYTES_PER_TOKEN * estimateTokenCount(sql));
+        }
+    }
+
+    SqlSession.Retention detachReservation() {
+        long sizeBytes = reservedBytes;
+        reservedBytes = 0;
+        return sizeBytes == 0 ? () -> {} : () -> account.addBytes(-sizeBytes);
+    }
+
+    /** Counts the words, string literals and punctuation characters. */
+    private static long estimateTokenCount(String sql) {
+        long tokenCount = 0;
+        boolean inLiteral = false;
+        boolean inWord = false;
+        for (int index = 0; index < sql.length(); index++) {
+            char character = sql.charAt(index);
+            boolean continuesWord = inWord;
+            inLiteral ^= character == '\'';
+            inWord = Character.isJavaIdentifierPart(character);
+            if (!inLiteral && character > ' ' && !(inWord && continuesWord)) {
+                tokenCount++;
+            }
+        }
+        return tokenCount;
+    }
+
+    private void reserveBytes(long sizeBytes) {
+        if (reservedBytes + sizeBytes > account.getLimitBytes()) {
+            throw new WharfException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the message needs about %d bytes of heap, but this node's limit is %d"
+                                    .formatted(reservedBytes + sizeBytes, account.getLimitBytes()))
+                    .withHint("Split the statement, use COPY, or increase heap_mb.");
+        }
+        account.acquireBytes(sizeBytes);
+        reservedBytes += sizeBytes;
+    }
+}
