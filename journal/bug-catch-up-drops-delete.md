@@ -11,4 +11,4 @@ concurrently and then deleted is in neither.
 
 **Cost.** One more comparison in that case.
 
-**Test.** `CatchUpInputTest.keepsDeleteThatFoundNoRowAtFirst`.
+**Test.** `CatchUpInputTest.keepsDeleteThatFoundNoRowAtFirst`. `RandomJobModelTest` has most statement forms of the fuzzer.

@@ -98,10 +98,10 @@ public final class DatabaseState implements DatabaseSnapshot {
      * Loads the delete files of {@code changes} and merges them with this state's masks ahead of time. Checking and
      * applying {@code changes} to a descendant then need no I/O, and take time in what changed since this state.
      *
-     * @return an object that keeps the files loaded while it is reachable
+     * @return a list that keeps the files loaded until it is cleared or unreachable
      */
     @CanIgnoreReturnValue
-    public Object prefetchDeletes(TransactionChanges changes) {
+    public List<Object> prefetchDeletes(TransactionChanges changes) {
         List<Object> retentions = new ArrayList<>();
         for (TableWrite write : changes.getWritesList()) {
             TableState table = tables.get(write.getTableId());

@@ -3,7 +3,6 @@ package io.wharf.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.table.encoding.RowIdSet;
-import java.lang.ref.Reference;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,7 @@ class DeleteFileCacheTest {
                 .map(key -> cache.retainFile(key, cache.loadFile(key, () -> ids)))
                 .toList();
         assertThat(keys).allMatch(cache::containsFile);
-        Reference.reachabilityFence(retentions);
+        retentions.clear();
     }
 
     @Test

@@ -17,8 +17,8 @@ import io.wharf.commit.replica.Replicas;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcConnection;
-import java.lang.ref.Reference;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -222,8 +222,8 @@ public final class Owners {
     /** Loads the delete files first, so that the commit loop never waits for them. */
     private void submitWithDeleteFiles(CommitLoop loop, PendingRequest pending) {
         try {
-            Object deleteFiles = loop.getHead().state().prefetchDeletes(pending.changes());
-            var _ = pending.response().whenComplete((_, _) -> Reference.reachabilityFence(deleteFiles));
+            List<Object> retentions = loop.getHead().state().prefetchDeletes(pending.changes());
+            var _ = pending.response().whenComplete((_, _) -> retentions.clear());
             loop.submitRequest(pending);
         } catch (RuntimeException e) {
             Status status = e instanceof WharfException failure && failure.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
