@@ -2,6 +2,8 @@ package io.wharf.catalog;
 
 import com.google.common.io.BaseEncoding;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -56,9 +58,19 @@ public final class Catalog {
         return objects.readValue(createKey(HEARTBEAT_PREFIX, nodeId), Heartbeat.class);
     }
 
-    /** The write is conditional, so that one that timed out earlier cannot replace it later. */
+    /** The write is conditional, so that one that timed out earlier cannot replace it later. Throws 57P03 if a later incarnation has pins. */
     public void writePins(String nodeId, NodePins pins) {
-        objects.updateValue(createKey(PINS_PREFIX, nodeId), NodePins.class, new NodePins(0, Map.of()), _ -> pins);
+        objects.updateValue(createKey(PINS_PREFIX, nodeId), NodePins.class, new NodePins(0, Map.of()), stored -> {
+            if (stored.incarnation() > pins.incarnation()) {
+                throw createReplacedError(nodeId);
+            }
+            return pins;
+        });
+    }
+
+    public static WharfException createReplacedError(String nodeId) {
+        return new WharfException(
+                SqlState.CANNOT_CONNECT_NOW, "another process has replaced this one as node %s".formatted(nodeId));
     }
 
     public Optional<NodePins> findPins(String nodeId) {

@@ -6,8 +6,10 @@ package io.wharf.catalog;
  * @param incarnation rises at each registration: at process start, and after an eviction
  * @param recovered whether the previous incarnation ended without a graceful shutdown
  * @param number distinguishes the process ids of its sessions from those of other nodes; 0 if it has none
+ * @param processToken a random number that all incarnations of one process share; 0 if it has none
  */
-public record NodeRecord(NodeAddress address, long incarnation, State state, boolean recovered, int number) {
+public record NodeRecord(
+        NodeAddress address, long incarnation, State state, boolean recovered, int number, int processToken) {
     public static final int NUMBER_BIT_COUNT = 13;
 
     public enum State {
@@ -18,6 +20,10 @@ public record NodeRecord(NodeAddress address, long incarnation, State state, boo
         EVICTED,
         /** A watcher evicted the node because its port refused connections, so its process has probably exited. */
         CRASHED
+    }
+
+    public NodeRecord(NodeAddress address, long incarnation, State state, boolean recovered, int number) {
+        this(address, incarnation, state, recovered, number, 0);
     }
 
     public String getNodeId() {
@@ -33,7 +39,7 @@ public record NodeRecord(NodeAddress address, long incarnation, State state, boo
     }
 
     NodeRecord withState(State newState) {
-        return new NodeRecord(address, incarnation, newState, recovered, number);
+        return new NodeRecord(address, incarnation, newState, recovered, number, processToken);
     }
 
     /** Returns whether the process may still have sessions. */
@@ -42,6 +48,6 @@ public record NodeRecord(NodeAddress address, long incarnation, State state, boo
     }
 
     NodeRecord releaseNumber() {
-        return new NodeRecord(address, incarnation, state, recovered, 0);
+        return new NodeRecord(address, incarnation, state, recovered, 0, processToken);
     }
 }

@@ -34,7 +34,7 @@ public record Topology(
         long maxRemovedIncarnation) {
     public static final Topology EMPTY = new Topology(0, new TreeMap<>(), new TreeMap<>(), 0);
 
-    private static final int WATCHER_COUNT = 3;
+    public static final int WATCHER_COUNT = 3;
     private static final int MAX_SAME_GROUP_WATCHER_COUNT = 2;
 
     public Topology {
@@ -91,18 +91,32 @@ public record Topology(
         return ranks;
     }
 
-    /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
+    /** Registers a node without a {@link NodeRecord#processToken}. */
     public Topology registerNode(NodeAddress address) {
+        return registerNode(address, 0);
+    }
+
+    /** Returns whether another process has registered under the id of {@code node} since its registration. */
+    public boolean isReplaced(NodeRecord node) {
+        NodeRecord current = nodes.get(node.getNodeId());
+        return current != null
+                && current.incarnation() > node.incarnation()
+                && current.processToken() != node.processToken();
+    }
+
+    /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
+    public Topology registerNode(NodeAddress address, int processToken) {
         NodeRecord previous = nodes.get(address.nodeId());
         int number = previous == null || previous.number() == 0 ? chooseNodeNumber() : previous.number();
         NodeRecord node = previous == null
-                ? new NodeRecord(address, maxRemovedIncarnation + 1, NodeRecord.State.UP, false, number)
+                ? new NodeRecord(address, maxRemovedIncarnation + 1, NodeRecord.State.UP, false, number, processToken)
                 : new NodeRecord(
                         address,
                         previous.incarnation() + 1,
                         NodeRecord.State.UP,
                         previous.state() != NodeRecord.State.STOPPED,
-                        number);
+                        number,
+                        processToken);
         Topology released =
                 findNode(number).map(holder -> putNode(holder.releaseNumber())).orElse(this);
         return released.putNode(node).transferVacantLeases(node);

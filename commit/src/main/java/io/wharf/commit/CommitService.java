@@ -91,7 +91,7 @@ public final class CommitService implements AutoCloseable {
                 new AtomicLong(new SecureRandom().nextLong()));
         this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners, environment);
         this.tasks = new NodeTasks(catalog, node);
-        FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment);
+        FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment, executor);
         peers.addListener(new PushReceiver(replicas, subscriptions, relay, prefetcher, membership, peers, environment));
         membership.addListener(owners::reconcileOwners);
         membership.addListener(

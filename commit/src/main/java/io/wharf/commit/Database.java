@@ -70,6 +70,7 @@ public final class Database {
      * @param confirmHead whether the state must include every commit that was acknowledged before this call
      */
     public PinnedSnapshot acquireSnapshot(long minVersion, boolean confirmHead) {
+        node.membership().checkNotReplaced();
         Replica replica = openReplica();
         if (confirmHead) {
             replica.confirmHead();
@@ -119,7 +120,14 @@ public final class Database {
      */
     @CanIgnoreReturnValue
     public long commitTransaction(Workspace workspace, Rebaser rebaser) {
-        return createCommitter().commitWorkspace(workspace, rebaser);
+        try {
+            return createCommitter().commitWorkspace(workspace, rebaser);
+        } catch (WharfException e) {
+            if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
+                node.membership().recordRefusedWrite(record.id());
+            }
+            throw e;
+        }
     }
 
     /** Commits a flush or compaction, and returns its version. Throws like {@link #commitTransaction}. */
@@ -140,9 +148,13 @@ public final class Database {
         DatabaseRecord target = id.databaseId().equals(record.id())
                 ? record
                 : node.membership().refreshTopology(Duration.ZERO).databases().get(id.databaseId());
-        return target == null || target.dropped()
-                ? TransactionOutcome.UNKNOWN
-                : databaseLookup.apply(target).findOwnOutcome(id.attempt());
+        if (target == null || target.dropped()) {
+            return TransactionOutcome.UNKNOWN;
+        }
+        Database database = databaseLookup.apply(target);
+        TransactionOutcome outcome = database.findOwnOutcome(id.attempt());
+        var _ = database.archive.tryStoreOutcome(id.attempt(), outcome);
+        return outcome;
     }
 
     private TransactionOutcome findOwnOutcome(TransactionId id) {

@@ -8,6 +8,7 @@ import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.replica.Replica;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseHistory {
     /** A rebuilt state holds its own copy of the unflushed rows, so few are kept. */
     private static final int MAX_CACHED_VERSION_COUNT = 2;
+
+    /** Commit times may be twice the tolerance ahead of a clock that is itself within the tolerance. */
+    private static final long MAX_CLOCK_DIFFERENCE_MICROS = 4 * ClusterClock.TOLERANCE_MICROS;
 
     /** {@code retention} is null if the database has no setting of its own. */
     public record Summary(@Nullable Duration retention, long oldestVersion) {}
@@ -50,18 +54,31 @@ public final class DatabaseHistory {
         HistoryRetention history = log.readRoot().history();
         return new Summary(
                 history == null ? null : history.getDuration(),
-                reader.findOldestVersion(confirmHead(), clock.readMicros()));
+                reader.findOldestVersion(confirmHead(), clock.readMicros(), clock.getUptime()));
     }
 
     /** Returns the version that was the newest at {@code epochMicros}, by the cluster's clock, or throws 72000 or 22023. */
     public long findVersion(long epochMicros) {
         long nowMicros = clock.readMicros();
+        if (clock.isOutvoted()) {
+            throw new WharfException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "the time of AS OF is ambiguous: this node's clock, and so now(), differs from the cluster's")
+                    .withHint("Correct this node's clock, use another node, or use VERSION AS OF.");
+        }
         if (epochMicros > nowMicros) {
             throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "the time of AS OF is in the future")
                     .withDetail(
                             "The cluster's time is %s.".formatted(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS)));
         }
-        return reader.findVersion(epochMicros, confirmHead(), nowMicros);
+        LogHead head = confirmHead();
+        if (Math.max(epochMicros, head.commitMicros()) - clock.readEarliestMicros() > MAX_CLOCK_DIFFERENCE_MICROS) {
+            throw new WharfException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "the time of AS OF is ambiguous: it, or the time of the last commit, is in the future by another node's clock")
+                    .withHint("Correct the clocks of the compute nodes, or use VERSION AS OF.");
+        }
+        return reader.findVersion(epochMicros, head, nowMicros, clock.getUptime());
     }
 
     /** Pins {@code version}. One that is outside the retention is error 72000, and one that does not exist yet 22023. */
@@ -72,9 +89,20 @@ public final class DatabaseHistory {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "version %d does not exist: the current version is %d".formatted(version, head.getVersion()));
         }
-        reader.checkRetained(version, head, clock.readMicros());
+        reader.checkRetained(version, head, clock.readMicros(), clock.getUptime());
         LogHead pastHead = version == head.getVersion() ? head : rebuildVersion(version);
-        return new PinnedSnapshot(database.openReplica(), pastHead);
+        Replica replica = database.openReplica();
+        PinnedSnapshot snapshot = new PinnedSnapshot(replica, pastHead);
+        try {
+            // A collector raises the floor before it reads the pins, so it finds this pin or this check finds its
+            // floor.
+            replica.publishPins();
+            reader.checkAboveFloor(version);
+            return snapshot;
+        } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
+        }
     }
 
     private LogHead rebuildVersion(long version) {

@@ -6,7 +6,8 @@ import io.wharf.catalog.JsonObjects;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.store.StoreUnavailableException;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ final class OutcomeArchive {
     private final JsonObjects objects;
     private final String keyPrefix;
     private final Executor executor;
+    private final Set<TransactionId> pendingIds = ConcurrentHashMap.newKeySet();
 
     OutcomeArchive(String databaseId, OwnerClient ownerClient, OutcomeResolver resolver, NodeServices node) {
         this.ownerClient = ownerClient;
@@ -39,11 +41,15 @@ final class OutcomeArchive {
 
     /** Works in the background, on one transaction at a time, until the node stops or the database is dropped. */
     void archiveWhenDecided(TransactionId id) {
+        pendingIds.add(id);
         try {
             executor.execute(() -> {
-                while (isServing() && !tryArchive(id)) {
+                while (isServing() && pendingIds.contains(id) && !tryArchive(id)) {
+                    // The log may be trimmed before the owner answers, so it is searched as it grows.
+                    pendingIds.removeIf(this::tryArchiveCommit);
                     Uninterruptibles.sleepUninterruptibly(node.getOptions().heartbeatInterval());
                 }
+                pendingIds.remove(id);
             });
         } catch (RejectedExecutionException e) {
             LOG.debug("the node stopped before it could decide transaction {}", id, e);
@@ -64,11 +70,26 @@ final class OutcomeArchive {
     }
 
     private boolean tryArchive(TransactionId id) {
-        Optional<OutcomeResolver.Resolution> resolution =
-                resolver.tryResolveOutcome(node.replicas().openReplica(databaseId), id);
+        return resolver.tryResolveOutcome(node.replicas().openReplica(databaseId), id)
+                .or(() -> resolver.resolveThroughWatcher(databaseId, id))
+                .filter(resolution -> tryStoreOutcome(id, resolution.outcome()))
+                .isPresent();
+    }
+
+    private boolean tryArchiveCommit(TransactionId id) {
+        return resolver.searchKnownVersions(node.replicas().openReplica(databaseId), id)
+                                .outcome()
+                        == TransactionOutcome.COMMITTED
+                && tryStoreOutcome(id, TransactionOutcome.COMMITTED);
+    }
+
+    /** Returns false if storage is unavailable. An unknown outcome is not stored, since it would replace one that another node has found. */
+    boolean tryStoreOutcome(TransactionId id, TransactionOutcome outcome) {
         try {
-            resolution.ifPresent(decided -> objects.writeValue(keyPrefix + id, decided.outcome()));
-            return resolution.isPresent();
+            if (outcome != TransactionOutcome.UNKNOWN) {
+                objects.writeValue(keyPrefix + id, outcome);
+            }
+            return true;
         } catch (StoreUnavailableException e) {
             LOG.debug("cannot store the outcome of transaction {} yet", id, e);
             return false;

@@ -17,6 +17,7 @@ import io.wharf.commit.proto.ResolutionResponse;
 import io.wharf.commit.replica.Replica;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -53,6 +54,10 @@ final class OutcomeResolver {
             .expireAfterWrite(Duration.ofSeconds(30))
             .build();
 
+    /** The version up to which each undecided transaction is absent from the log, which may be trimmed before it is decided. */
+    private final Cache<TransactionId, Long> searchedVersions =
+            Caffeine.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
+
     OutcomeResolver(OwnerClient ownerClient, NodeServices node) {
         this.ownerClient = ownerClient;
         this.node = node;
@@ -72,6 +77,7 @@ final class OutcomeResolver {
             if (resolution.isPresent()) {
                 return resolution.get();
             }
+            node.membership().recordRefusedWrite(replica.getDatabaseId());
             if (System.nanoTime() - deadlineNanos >= 0) {
                 return searchKnownVersions(replica, id);
             }
@@ -87,6 +93,17 @@ final class OutcomeResolver {
             LOG.debug("cannot resolve transaction {} yet", id, e);
             return Optional.empty();
         }
+    }
+
+    /** Asks a watcher of the owner, which may reach the owner although this node does not. */
+    Optional<Resolution> resolveThroughWatcher(String databaseId, TransactionId id) {
+        Topology topology = node.membership().getTopology();
+        return Optional.ofNullable(topology.databases().get(databaseId))
+                .flatMap(database -> topology.findHolder(database.lease()))
+                .flatMap(owner -> topology.getWatchers(owner).stream()
+                        .filter(peer -> !peer.equals(node.membership().getNode()))
+                        .findFirst())
+                .flatMap(peer -> fetchResolution(peer, databaseId, id));
     }
 
     private Optional<Resolution> resolveFromLog(Replica replica, TransactionId id) {
@@ -163,7 +180,7 @@ final class OutcomeResolver {
     }
 
     /** Without a barrier, only presence in the log decides anything. */
-    private Resolution searchKnownVersions(Replica replica, TransactionId id) {
+    Resolution searchKnownVersions(Replica replica, TransactionId id) {
         try {
             Resolution resolution = searchLog(
                     replica.getFollower().getLog(), id, replica.getHead().getVersion());
@@ -176,7 +193,8 @@ final class OutcomeResolver {
 
     private Resolution searchLog(ManifestLog log, TransactionId id, long barrierVersion) {
         long lastVersion = Math.min(barrierVersion, id.startVersion() + TransactionId.VERSION_WINDOW);
-        long version = id.startVersion();
+        long searchedVersion = Objects.requireNonNullElse(searchedVersions.getIfPresent(id), id.startVersion());
+        long version = searchedVersion;
         while (version < lastVersion) {
             version++;
             EntrySummary summary = summaries.get(version, slot -> readSummary(log, slot));
@@ -194,8 +212,11 @@ final class OutcomeResolver {
             }
         }
         // A stale candidate may have refilled the trimmed slot that held the transaction.
-        boolean trimmed = version > id.startVersion() && log.readRoot().mayHaveTrimmed(id.startVersion() + 1);
-        return trimmed ? Resolution.UNKNOWN : Resolution.NOT_COMMITTED;
+        if (version > searchedVersion && log.readRoot().mayHaveTrimmed(searchedVersion + 1)) {
+            return Resolution.UNKNOWN;
+        }
+        searchedVersions.put(id, version);
+        return Resolution.NOT_COMMITTED;
     }
 
     private static @Nullable EntrySummary readSummary(ManifestLog log, long version) {

@@ -65,7 +65,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new WriteAdmission(options.writeLimits()),
                 new SessionMemory(options.sessionLimits()),
                 new PolicyCache(catalog),
-                new TemporarySchemas(options.nodeId()),
+                new TemporarySchemas(catalog, commitService),
                 sessions,
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
@@ -136,5 +136,6 @@ public final class Engine implements SqlService, AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        services.temporarySchemas().close();
     }
 }

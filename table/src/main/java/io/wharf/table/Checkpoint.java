@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,10 @@ public final class Checkpoint {
 
     /** Uploads the chunks of {@code state} that {@code previous} does not have. */
     public static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous) {
+        return write(state, previous, state.getUploadScope().storage().getTransfers()::uploadBytes);
+    }
+
+    private static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous, TableChunks.Uploader uploader) {
         Map<ByteString, ObjectReference> objectsByHash = previous == null ? Map.of() : previous.indexChunks();
         Map<Long, TableChunks> chunksByTableId = new HashMap<>();
         PersistentCatalog catalog = state.getPersistentCatalog();
@@ -64,6 +69,7 @@ public final class Checkpoint {
             if (table != null) {
                 TableChunks chunks = TableChunks.writeChunks(
                         state.getUploadScope(),
+                        uploader,
                         table,
                         previous == null ? null : previous.chunksByTableId.get(definition.id()),
                         objectsByHash);
@@ -74,6 +80,14 @@ public final class Checkpoint {
             }
         }
         return new Checkpoint(root.build(), chunksByTableId);
+    }
+
+    /** Passes the key and content of each chunk to the thread-safe {@code chunkSink}, instead of uploading it. */
+    public static Checkpoint exportState(DatabaseState state, BiConsumer<String, ByteString> chunkSink) {
+        return write(state, null, (key, content) -> {
+            chunkSink.accept(key, content);
+            return ObjectTransfers.describeBytes(key, content);
+        });
     }
 
     /** Downloads the chunks of {@code root}. An absent chunk is error 72000. */

@@ -124,7 +124,7 @@ final class ObjectTransfers {
         verifyObject(object, describeFile(object.getKey(), path));
     }
 
-    private static ObjectReference describeBytes(String key, ByteString content) {
+    static ObjectReference describeBytes(String key, ByteString content) {
         CRC32C checksum = new CRC32C();
         content.asReadOnlyByteBufferList().forEach(checksum::update);
         return createReference(key, content.size(), checksum);

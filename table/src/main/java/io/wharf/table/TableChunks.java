@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 record TableChunks(TableState table, List<Chunk> chunks) {
     private static final int AVERAGE_FILES_PER_CHUNK = 128;
 
+    interface Uploader {
+        ObjectReference uploadChunk(String key, ByteString content);
+    }
+
     /** {@code hash} is empty for a chunk of in-memory rows. */
     record Chunk(long firstRowId, ObjectReference object, ByteString hash) {}
 
@@ -27,6 +31,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
      */
     static TableChunks writeChunks(
             UploadScope scope,
+            Uploader uploader,
             TableState table,
             @Nullable TableChunks previous,
             Map<ByteString, ObjectReference> objectsByHash) {
@@ -52,7 +57,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
         }
         chunks.addAll(scope.storage()
                 .getTransferWorkers()
-                .mapInParallel(contents, segments -> writeChunk(scope, table, segments, objectsByHash)));
+                .mapInParallel(contents, segments -> writeChunk(scope, uploader, table, segments, objectsByHash)));
         chunks.sort(Comparator.comparingLong(Chunk::firstRowId));
         return new TableChunks(table, chunks);
     }
@@ -84,6 +89,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
 
     private static Chunk writeChunk(
             UploadScope scope,
+            Uploader uploader,
             TableState table,
             List<TableSegment> segments,
             Map<ByteString, ObjectReference> objectsByHash) {
@@ -97,7 +103,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
                         .asBytes());
         ObjectReference object = hash.isEmpty() ? null : objectsByHash.get(hash);
         if (object == null) {
-            object = scope.storage().getTransfers().uploadBytes(scope.createCheckpointKey(), content);
+            object = uploader.uploadChunk(scope.createCheckpointKey(), content);
         }
         return new Chunk(segments.getFirst().getFirstRowId(), object, hash);
     }

@@ -160,6 +160,22 @@ class BackupTest extends InProcessCluster {
         assertThatThrownBy(() -> writeBackup(source)).hasMessageContaining(key);
     }
 
+    @Test
+    void holdsNoVersionBeforeItsSnapshot() throws IOException {
+        owner.store.injectAlways(Operation.WRITE, "/checkpoints/", FaultyStore.LOSE_REQUEST);
+        counters.putCounter(1, 2);
+        long version = counters.putCounter(1, 3);
+
+        assertThat(writeBackup(source).listObjects())
+                .noneMatch(object -> object.key().contains("/manifests/"));
+        ObjectStore restored = restoreNewestBackup();
+        ManifestLog log = new ManifestLog(restored, counters.database.getId());
+        assertThat(log.readRoot().floorVersion()).isEqualTo(version);
+        assertThat(StorageVerifier.replayWholeLog(log, createTableStorage(restored))
+                        .getVersion())
+                .isEqualTo(version);
+    }
+
     private void runAfterSnapshot(Runnable action) {
         source.injectOnce(Operation.LIST, "/counters/", request -> {
             action.run();

@@ -9,6 +9,7 @@ import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,40 @@ class OutcomeLookupTest extends InProcessCluster {
         String unqualifiedId = transactionId.replaceFirst("@.*", "");
         assertThat(other.findOutcome(unqualifiedId)).isEqualTo(TransactionOutcome.UNKNOWN);
         assertThat(atOwner.database.findOutcome(unqualifiedId)).isEqualTo(TransactionOutcome.COMMITTED);
+    }
+
+    @Test
+    void decidesATransactionAfterAPartitionThatOutlastsTheLog() {
+        network.injectOnce("etl-0", _ -> {
+            network.isolateNode("etl-0");
+            return FaultyNetwork.createLostConnection();
+        });
+        String transactionId = failWithUnknownOutcome();
+        long version = atOwner.putCounter(2, 2);
+        AtomicInteger rootReadCount = new AtomicInteger();
+        writer.store.injectAlways(Operation.READ, "/root", request -> {
+            rootReadCount.incrementAndGet();
+            return request.get();
+        });
+        waitUntil(() -> rootReadCount.get() > 5);
+        trimLog(owner, atOwner, version);
+
+        network.restoreLinks();
+
+        waitUntil(() -> atOwner.database.findOutcome(transactionId) == TransactionOutcome.NOT_COMMITTED);
+    }
+
+    @Test
+    void keepsTheOutcomeThatALookupHasFound() {
+        Gate put = owner.store.pauseBefore(Operation.WRITE, "/manifests/");
+        String transactionId = failWithUnknownOutcome();
+        writer.killNode();
+        put.openGate();
+        waitUntil(() -> atOwner.database.findOutcome(transactionId) == TransactionOutcome.COMMITTED);
+
+        trimLog(owner, atOwner, atOwner.putCounter(2, 2));
+
+        assertThat(atOwner.database.findOutcome(transactionId)).isEqualTo(TransactionOutcome.COMMITTED);
     }
 
     private String failWithUnknownOutcome() {

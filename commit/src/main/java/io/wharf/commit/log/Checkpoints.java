@@ -1,5 +1,6 @@
 package io.wharf.commit.log;
 
+import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.CheckpointManifest;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -11,6 +12,7 @@ import io.wharf.table.proto.StateCheckpoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the checkpoints of one log. A checkpoint counts once the log's root names it. */
@@ -28,9 +30,30 @@ public final class Checkpoints {
      */
     public static Optional<Published> publishCheckpoint(ManifestLog log, LogHead head, @Nullable Published previous) {
         Checkpoint checkpoint = Checkpoint.write(head.state(), previous == null ? null : previous.checkpoint());
-        String key = log.getCheckpointPrefix() + ManifestLog.formatVersion(head.getVersion()) + "-" + UUID.randomUUID()
+        String key = createManifestKey(log, head);
+        log.getStore().putObject(key, encodeManifest(head, checkpoint));
+        LogRoot root = log.updateRoot(current -> !current.dropped()
+                        && current.checkpointVersion() < head.getVersion()
+                        && (previous == null || previous.key().equals(current.checkpointKey()))
+                ? current.withCheckpoint(head.getVersion(), key)
+                : current);
+        return root.checkpointKey().equals(key) ? Optional.of(new Published(key, checkpoint)) : Optional.empty();
+    }
+
+    /** Passes each object of a new checkpoint of {@code head} to the thread-safe {@code objectSink}, and returns the manifest's key. */
+    public static String exportCheckpoint(ManifestLog log, LogHead head, BiConsumer<String, ByteString> objectSink) {
+        String key = createManifestKey(log, head);
+        objectSink.accept(key, encodeManifest(head, Checkpoint.exportState(head.state(), objectSink)));
+        return key;
+    }
+
+    private static String createManifestKey(ManifestLog log, LogHead head) {
+        return log.getCheckpointPrefix() + ManifestLog.formatVersion(head.getVersion()) + "-" + UUID.randomUUID()
                 + MANIFEST_SUFFIX;
-        CheckpointManifest manifest = CheckpointManifest.newBuilder()
+    }
+
+    private static ByteString encodeManifest(LogHead head, Checkpoint checkpoint) {
+        return Messages.encodeEnvelope(CheckpointManifest.newBuilder()
                 .setVersion(head.getVersion())
                 .setEpoch(head.epoch())
                 .setEntryHash(head.entryHash())
@@ -39,14 +62,7 @@ public final class Checkpoints {
                 .addAllClockSteps(head.clockSteps())
                 .setLastSharingVersion(head.lastSharingVersion())
                 .setState(checkpoint.getRoot().toByteString())
-                .build();
-        log.getStore().putObject(key, Messages.encodeEnvelope(manifest));
-        LogRoot root = log.updateRoot(current -> !current.dropped()
-                        && current.checkpointVersion() < head.getVersion()
-                        && (previous == null || previous.key().equals(current.checkpointKey()))
-                ? current.withCheckpoint(head.getVersion(), key)
-                : current);
-        return root.checkpointKey().equals(key) ? Optional.of(new Published(key, checkpoint)) : Optional.empty();
+                .build());
     }
 
     /** Returns the checkpoint that the root names, so that a new owner can reuse its chunks. */

@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -32,32 +33,43 @@ public final class HistoryReader {
     }
 
     /** Returns the last version up to {@code head} that was committed at or before {@code epochMicros}. */
-    public long findVersion(long epochMicros, LogHead head, long nowMicros) {
+    public long findVersion(long epochMicros, LogHead head, long nowMicros, Duration uptime) {
         LogRoot root = log.readRoot();
-        if (epochMicros < getCutoffMicros(root, nowMicros)) {
+        boolean isBeforeCutoff = epochMicros < getCutoffMicros(root, nowMicros);
+        if (isBeforeCutoff && hasCutoff(root, uptime)) {
             throw createExpiredError("the requested time");
         }
-        return searchVersion(epochMicros, head, root, findFirstCandidate(epochMicros, head, nowMicros))
-                .orElseThrow(() -> createExpiredError("the requested time"));
+        OptionalLong version = searchVersion(epochMicros, head, root, findFirstCandidate(epochMicros, head, nowMicros));
+        if (version.isEmpty() || (isBeforeCutoff && version.getAsLong() == 0)) {
+            throw createExpiredError("the requested time");
+        }
+        return version.getAsLong();
     }
 
     /** Returns the first version that {@link #checkRetained} accepts. */
-    public long findOldestVersion(LogHead head, long nowMicros) {
+    public long findOldestVersion(LogHead head, long nowMicros, Duration uptime) {
         LogRoot root = log.readRoot();
-        return root.history() == null
+        return !hasCutoff(root, uptime)
                 ? root.floorVersion()
                 : searchVersion(getCutoffMicros(root, nowMicros), head, root, 0).orElse(root.floorVersion());
     }
 
     /** Throws 72000 unless {@code version}, which is at most that of {@code head}, was the newest one within the retention. */
-    public void checkRetained(long version, LogHead head, long nowMicros) {
+    public void checkRetained(long version, LogHead head, long nowMicros, Duration uptime) {
         if (version == head.getVersion()) {
             return;
         }
         LogRoot root = log.readRoot();
         if (version < root.floorVersion()
-                || (root.history() != null
+                || (hasCutoff(root, uptime)
                         && readNextCommitMicros(version, head) <= getCutoffMicros(root, nowMicros))) {
+            throw createExpiredError("version " + version);
+        }
+    }
+
+    /** Throws 72000 if a collector may delete the files of {@code version}. */
+    public void checkAboveFloor(long version) {
+        if (log.readRoot().mayHaveTrimmed(version + 1)) {
             throw createExpiredError("version " + version);
         }
     }
@@ -201,6 +213,11 @@ public final class HistoryReader {
             }
         }
         return head;
+    }
+
+    /** The wall clock also counts downtime, so it applies only if this node's {@code uptime} covers the whole retention. */
+    private static boolean hasCutoff(LogRoot root, Duration uptime) {
+        return root.history() != null && uptime.toSeconds() >= root.history().seconds();
     }
 
     private static long getCutoffMicros(LogRoot root, long nowMicros) {

@@ -23,27 +23,53 @@ public final class ClusterClock {
 
     private final InstantSource localClock;
     private final Ticker ticker;
+    private final long startNanos;
     private final Map<String, Sample> samplesByNode = new ConcurrentHashMap<>();
 
     public ClusterClock(InstantSource localClock, Ticker ticker) {
         this.localClock = localClock;
         this.ticker = ticker;
+        this.startNanos = ticker.read();
     }
 
     /** Returns the microseconds since 1970. */
     public long readMicros() {
+        return correctTime(readLocalMicros());
+    }
+
+    /** Returns whether the median replaces this node's wall clock. */
+    public boolean isOutvoted() {
         long localMicros = readLocalMicros();
+        return correctTime(localMicros) != localMicros;
+    }
+
+    private long correctTime(long localMicros) {
+        long[] times = listTimes(localMicros);
+        long medianMicros = Math.clamp(localMicros, times[(times.length - 1) / 2], times[times.length / 2]);
+        return Math.abs(medianMicros - localMicros) <= TOLERANCE_MICROS ? localMicros : medianMicros;
+    }
+
+    /** Returns the median, or the earlier of two middle clocks, of which either may be right. */
+    public long readEarliestMicros() {
+        long[] times = listTimes(readLocalMicros());
+        return times[(times.length - 1) / 2];
+    }
+
+    /** Returns how long this process has run. */
+    public Duration getUptime() {
+        return Duration.ofNanos(ticker.read() - startNanos);
+    }
+
+    private long[] listTimes(long localMicros) {
         long nowNanos = ticker.read();
         samplesByNode.values().removeIf(sample -> nowNanos - sample.receivedAtNanos() > MAX_SAMPLE_AGE_NANOS);
-        long[] times = LongStream.concat(
+        return LongStream.concat(
                         LongStream.of(localMicros),
                         samplesByNode.values().stream()
                                 .mapToLong(
                                         sample -> sample.epochMicros() + (nowNanos - sample.receivedAtNanos()) / 1000))
                 .sorted()
                 .toArray();
-        long medianMicros = Math.clamp(localMicros, times[(times.length - 1) / 2], times[times.length / 2]);
-        return Math.abs(medianMicros - localMicros) <= TOLERANCE_MICROS ? localMicros : medianMicros;
     }
 
     /** Returns this node's own wall clock, which it reports to its peers. */

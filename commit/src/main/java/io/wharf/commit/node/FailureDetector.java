@@ -1,8 +1,10 @@
 package io.wharf.commit.node;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
@@ -10,11 +12,17 @@ import io.wharf.commit.log.Messages;
 import io.wharf.commit.proto.PingResponse;
 import io.wharf.common.rpc.RpcException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +43,11 @@ public final class FailureDetector {
     private static final int MIN_SLOW_REPORT_COUNT = 6;
 
     private static final int SLOW_REPORTS_PER_RANK = 2;
+
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    /** A node that has refused every connection may be behind a firewall, so it must also miss this many heartbeats. */
+    private static final int MISSED_HEARTBEAT_COUNT = 3;
 
     private enum Failure {
         CONNECTION_REFUSED("it refuses connections"),
@@ -58,8 +71,21 @@ public final class FailureDetector {
 
         final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReference<>();
 
-        long renewedAtNanos;
+        /** How long the heartbeat has been unchanged, without the time in which storage may have been down. */
+        long unchangedNanos;
+
+        /** Whether a slow read has reset {@link #unchangedNanos} since the heartbeat last changed. */
+        boolean wasReset;
+
+        boolean readFailed;
         long readAtNanos;
+        Map<String, Long> ownedVersions = Map.of();
+        final Map<String, Long> commitNanosByDatabaseId = new HashMap<>();
+        volatile boolean wasReached;
+
+        /** The last time at which a witness reached the node. */
+        volatile long witnessedAtNanos;
+
         volatile long reachedAtNanos;
         /** The last time at which a ping ended in any way but a refused connection. */
         volatile long notRefusedAtNanos;
@@ -68,7 +94,7 @@ public final class FailureDetector {
         volatile boolean confirmedUnreachable;
 
         Watch(long nowNanos) {
-            renewedAtNanos = nowNanos;
+            witnessedAtNanos = nowNanos;
             readAtNanos = nowNanos;
             reachedAtNanos = nowNanos;
             notRefusedAtNanos = nowNanos;
@@ -81,17 +107,23 @@ public final class FailureDetector {
     private final CommitOptions options;
     private final Ticker ticker;
     private final ClusterClock clock;
+    private final Executor executor;
     private final Map<NodeRecord, Watch> watches = new HashMap<>();
     private Map<NodeRecord, Integer> ranks = Map.of();
     private long rankedRevision;
+    private long watcherIncarnation;
+    private long watchAllUntilNanos;
 
-    public FailureDetector(Catalog catalog, Membership membership, Peers peers, CommitEnvironment environment) {
+    public FailureDetector(
+            Catalog catalog, Membership membership, Peers peers, CommitEnvironment environment, Executor executor) {
+        this.executor = executor;
         this.catalog = catalog;
         this.membership = membership;
         this.peers = peers;
         this.options = environment.options();
         this.ticker = environment.ticker();
         this.clock = environment.clock();
+        this.watchAllUntilNanos = ticker.read();
     }
 
     /** Serves {@link PeerMethod#PROBE_NODE}. */
@@ -107,45 +139,124 @@ public final class FailureDetector {
     public void checkNodes() {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
-        if (!topology.isUp(self)) {
+        if (!topology.isUp(self) || self.incarnation() != watcherIncarnation) {
             watches.clear();
+            watcherIncarnation = self.incarnation();
+        }
+        if (!topology.isUp(self)) {
             return;
         }
         if (topology.revision() != rankedRevision) {
             rankedRevision = topology.revision();
             ranks = topology.rankWatchedNodes(self);
-            watches.keySet().retainAll(ranks.keySet());
         }
-        ranks.forEach((node, rank) -> findFailure(node, rank).ifPresent(failure -> {
-            LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description);
-            membership.updateTopology(current -> failure == Failure.CONNECTION_REFUSED
-                    ? current.evictCrashedNode(node, self)
-                    : current.evictNode(node, self));
-            peers.notifyTopologyChange(node);
-        }));
+        List<NodeRecord> nodes = listWatchedNodes(topology, self);
+        watches.keySet().retainAll(new HashSet<>(nodes));
+        nodes.forEach(node -> watches.computeIfAbsent(node, _ -> new Watch(ticker.read())));
+        ranks.keySet().forEach(node -> sendPing(node, getWatch(node)));
+        readHeartbeats(nodes);
+        Map<NodeRecord, Failure> failures = new LinkedHashMap<>();
+        nodes.forEach(node -> findFailure(node).ifPresent(failure -> failures.put(node, failure)));
+        if (failures.isEmpty()) {
+            takeIdleLeases(topology, self);
+        } else {
+            evictNodes(failures, self);
+        }
     }
 
-    private Optional<Failure> findFailure(NodeRecord node, int rank) {
-        Watch watch = watches.computeIfAbsent(node, _ -> new Watch(ticker.read()));
-        long rankDelayNanos = rank * options.heartbeatInterval().toNanos();
-        if (watch.refused && ticker.read() - watch.notRefusedAtNanos >= rankDelayNanos) {
-            return Optional.of(Failure.CONNECTION_REFUSED);
+    /** If several watched nodes are silent, the watchers of other nodes may be too, so all heartbeats are timed for a while. */
+    private List<NodeRecord> listWatchedNodes(Topology topology, NodeRecord self) {
+        long timeoutNanos = options.failureTimeout().toNanos();
+        long silentCount = ranks.keySet().stream()
+                .map(watches::get)
+                .filter(watch -> watch != null && watch.unchangedNanos >= timeoutNanos / 2)
+                .count();
+        if (silentCount > 1) {
+            watchAllUntilNanos = ticker.read() + 2 * timeoutNanos;
         }
-        sendPing(node, watch);
-        if (ticker.read() - watch.readAtNanos >= options.heartbeatInterval().toNanos()) {
-            readHeartbeat(node, watch);
+        return ticker.read() - watchAllUntilNanos < 0
+                ? topology.getUpNodes().stream()
+                        .filter(node -> !node.equals(self))
+                        .toList()
+                : List.copyOf(ranks.keySet());
+    }
+
+    private Watch getWatch(NodeRecord node) {
+        return Objects.requireNonNull(watches.get(node));
+    }
+
+    private void evictNodes(Map<NodeRecord, Failure> failures, NodeRecord self) {
+        failures.forEach((node, failure) -> LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description));
+        membership.updateTopology(current -> {
+            Topology updated = current;
+            for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) {
+                updated = entry.getValue() == Failure.CONNECTION_REFUSED
+                        ? updated.evictCrashedNode(entry.getKey(), self)
+                        : updated.evictNode(entry.getKey(), self);
+            }
+            return updated;
+        });
+        failures.keySet().forEach(peers::notifyTopologyChange);
+    }
+
+    /**
+     * Without a witness, nothing shows which side of a partition the clients reach, except their writes. So this node takes a database
+     * whose writes fail here, if its unreachable owner commits none either.
+     */
+    private void takeIdleLeases(Topology topology, NodeRecord self) {
+        long timeoutNanos = options.failureTimeout().toNanos();
+        List<DatabaseRecord> databases = new ArrayList<>();
+        for (String databaseId :
+                membership.listRefusedDatabaseIds(options.failureTimeout().multipliedBy(3))) {
+            DatabaseRecord database = topology.databases().get(databaseId);
+            if (database != null
+                    && topology.findHolder(database.lease())
+                            .filter(ranks::containsKey)
+                            .map(this::getWatch)
+                            .filter(watch -> watch.readAtNanos - watch.reachedAtNanos >= 2 * timeoutNanos
+                                    && watch.readAtNanos - watch.witnessedAtNanos >= timeoutNanos
+                                    && watch.readAtNanos
+                                                    - watch.commitNanosByDatabaseId.getOrDefault(
+                                                            databaseId, watch.readAtNanos)
+                                            >= timeoutNanos)
+                            .isPresent()) {
+                LOG.warn("taking database {}: its owner is unreachable and commits nothing", database.name());
+                databases.add(database);
+            }
+        }
+        if (!databases.isEmpty()) {
+            membership.updateTopology(current -> current.isUp(self)
+                    ? current.updateDatabases(databases::contains, database -> database.transferLease(self))
+                    : current);
+        }
+    }
+
+    private Optional<Failure> findFailure(NodeRecord node) {
+        Watch watch = getWatch(node);
+        int rank = ranks.getOrDefault(node, Topology.WATCHER_COUNT);
+        long rankDelayNanos = rank * options.heartbeatInterval().toNanos();
+        if (watch.refused
+                && ticker.read() - watch.notRefusedAtNanos >= rankDelayNanos
+                && (watch.wasReached
+                        || watch.unchangedNanos
+                                >= MISSED_HEARTBEAT_COUNT
+                                                * options.heartbeatInterval().toNanos()
+                                        + 2 * rankDelayNanos)) {
+            return Optional.of(Failure.CONNECTION_REFUSED);
         }
         compareWriteSpeed(node, watch);
         if (watch.slowReportCount >= MIN_SLOW_REPORT_COUNT + SLOW_REPORTS_PER_RANK * rank) {
             return Optional.of(Failure.SLOW_WRITES);
         }
         long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
-        if (watch.readAtNanos - watch.renewedAtNanos >= timeoutNanos) {
+        if (watch.unchangedNanos >= timeoutNanos) {
             return Optional.of(Failure.RENEWAL_TIMEOUT);
         }
         long silenceNanos = watch.readAtNanos - watch.reachedAtNanos;
-        if (silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
-            if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos) {
+        if (ranks.containsKey(node)
+                && silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
+            // Both sides of a partition may have a witness. The side that was evicted first does not evict the other.
+            if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos && !membership.hasJustRejoined()) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);
@@ -153,22 +264,58 @@ public final class FailureDetector {
         return Optional.empty();
     }
 
-    private void readHeartbeat(NodeRecord node, Watch watch) {
-        Optional<Heartbeat> heartbeat =
-                catalog.findHeartbeat(node.getNodeId()).filter(found -> found.incarnation() == node.incarnation());
+    private void readHeartbeats(List<NodeRecord> nodes) {
+        List<NodeRecord> dueNodes = nodes.stream()
+                .filter(node -> ticker.read() - getWatch(node).readAtNanos
+                        >= options.heartbeatInterval().toNanos())
+                .toList();
+        List<Optional<Heartbeat>> heartbeats = new ArrayList<>();
+        // Virtual threads would wait behind the node's sessions.
+        for (List<NodeRecord> batch : Lists.partition(dueNodes, MAX_CONCURRENT_READS)) {
+            List<CompletableFuture<Optional<Heartbeat>>> reads = batch.stream()
+                    .map(node -> CompletableFuture.supplyAsync(
+                            () -> catalog.findHeartbeat(node.getNodeId())
+                                    .filter(found -> found.incarnation() == node.incarnation()),
+                            executor))
+                    .toList();
+            try {
+                reads.forEach(read -> heartbeats.add(read.join()));
+            } catch (CompletionException e) {
+                watches.values().forEach(watch -> watch.readFailed = true);
+                throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            }
+        }
+        for (int index = 0; index < dueNodes.size(); index++) {
+            recordHeartbeat(getWatch(dueNodes.get(index)), heartbeats.get(index));
+        }
+    }
+
+    private void recordHeartbeat(Watch watch, Optional<Heartbeat> heartbeat) {
         long sequence = heartbeat.map(Heartbeat::sequence).orElse(0L);
         long nowNanos = ticker.read();
-        // After a storage outage or a pause of this node, the silence says nothing about the watched node.
-        boolean interrupted =
-                nowNanos - watch.readAtNanos > options.failureTimeout().toNanos() / 2;
+        long gapNanos = nowNanos - watch.readAtNanos;
+        long maxGapNanos = options.failureTimeout().toNanos() / 2;
+        // After a storage outage or a pause of this node, the silence says nothing about the watched node. Storage that
+        // answers
+        // slowly again and again is not down.
+        boolean interrupted = gapNanos > maxGapNanos && (watch.readFailed || !watch.wasReset);
+        boolean renewed = sequence != watch.heartbeatSequence;
         if (interrupted) {
             watch.reachedAtNanos = nowNanos;
         }
-        if (interrupted || sequence != watch.heartbeatSequence) {
-            watch.heartbeatSequence = sequence;
-            watch.renewedAtNanos = nowNanos;
-        }
+        watch.unchangedNanos = interrupted || renewed ? 0 : watch.unchangedNanos + Math.min(gapNanos, maxGapNanos);
+        watch.wasReset = gapNanos > maxGapNanos || (watch.wasReset && !renewed);
+        watch.readFailed = false;
+        watch.heartbeatSequence = sequence;
         watch.readAtNanos = nowNanos;
+        Map<String, Long> versions = heartbeat.map(Heartbeat::ownedVersions).orElse(Map.of());
+        watch.commitNanosByDatabaseId.keySet().retainAll(versions.keySet());
+        versions.forEach((databaseId, version) -> {
+            if (!version.equals(watch.ownedVersions.get(databaseId))) {
+                watch.commitNanosByDatabaseId.put(databaseId, nowNanos);
+            }
+        });
+        watch.ownedVersions = versions;
     }
 
     private void compareWriteSpeed(NodeRecord node, Watch watch) {
@@ -194,6 +341,7 @@ public final class FailureDetector {
             }
             if (failure == null) {
                 watch.reachedAtNanos = nowNanos;
+                watch.wasReached = true;
                 watch.confirmedUnreachable = false;
                 watch.unreadResponse.set(response);
             }
@@ -211,7 +359,12 @@ public final class FailureDetector {
                             PeerMethod.PROBE_NODE,
                             ByteString.copyFromUtf8(node.getNodeId()),
                             options.failureTimeout())
-                    .thenAccept(response -> watch.confirmedUnreachable = response.equals(UNREACHABLE));
+                    .thenAccept(response -> {
+                        watch.confirmedUnreachable = response.equals(UNREACHABLE);
+                        if (!watch.confirmedUnreachable) {
+                            watch.witnessedAtNanos = ticker.read();
+                        }
+                    });
         }
     }
 

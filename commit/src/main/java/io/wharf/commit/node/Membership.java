@@ -7,9 +7,13 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,9 +30,11 @@ public final class Membership {
     private final SharedRefresh topologyRefresh;
     private final WriteProbe writeProbe;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Map<String, Long> refusalNanosByDatabaseId = new ConcurrentHashMap<>();
     private volatile Topology topology;
     private volatile NodeRecord node;
     private volatile long stableAtNanos;
+    private volatile boolean rejoined;
     private int evictionCount;
 
     /** Registers a new incarnation of the node. */
@@ -39,7 +45,8 @@ public final class Membership {
         this.writeProbe = new WriteProbe(environment.store(), environment.ticker());
         this.topologyRefresh = new SharedRefresh(
                 () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
-        this.topology = catalog.updateTopology(current -> current.registerNode(address));
+        int processToken = ThreadLocalRandom.current().nextInt();
+        this.topology = catalog.updateTopology(current -> current.registerNode(address, processToken));
         this.node = Objects.requireNonNull(topology.nodes().get(address.nodeId()));
         this.stableAtNanos = computeStableTime();
     }
@@ -70,6 +77,11 @@ public final class Membership {
                 && environment.ticker().read() - stableAtNanos >= 0;
     }
 
+    /** Returns whether this process was evicted, and has not been up for its stability period since. */
+    boolean hasJustRejoined() {
+        return rejoined && environment.ticker().read() - stableAtNanos < 0;
+    }
+
     /** Starts a refresh unless the cached topology is younger than {@code maxAge}. */
     public void requestRefresh(Duration maxAge) {
         topologyRefresh.requestRefresh(maxAge);
@@ -90,17 +102,40 @@ public final class Membership {
         return updated;
     }
 
-    /** Registers the next incarnation if this one was evicted. One thread calls this. */
+    /** Throws 57P03 if another process has registered under this node's id. */
+    public void checkNotReplaced() {
+        if (topology.isReplaced(node)) {
+            throw Catalog.createReplacedError(address.nodeId());
+        }
+    }
+
+    /** Records that a write to {@code databaseId} has failed, or is undecided, for lack of an owner. */
+    public void recordRefusedWrite(String databaseId) {
+        refusalNanosByDatabaseId.put(databaseId, environment.ticker().read());
+    }
+
+    /** Returns the databases with a refused write in the last {@code maxAge}. */
+    Set<String> listRefusedDatabaseIds(Duration maxAge) {
+        long nowNanos = environment.ticker().read();
+        refusalNanosByDatabaseId.values().removeIf(refusalNanos -> nowNanos - refusalNanos > maxAge.toNanos());
+        return refusalNanosByDatabaseId.keySet();
+    }
+
+    /** Registers the next incarnation if this one was evicted, or throws 57P03 if it was replaced. One thread calls this. */
     public void rejoinIfEvicted() {
-        NodeRecord registered = topology.nodes().get(address.nodeId());
-        // A registration at another address belongs to a process that has replaced this one.
-        if (topology.isUp(node) || (registered != null && !registered.address().equals(address))) {
+        if (topology.isUp(node)) {
             return;
         }
-        Topology updated = catalog.updateTopology(current -> current.registerNode(address));
+        Topology updated = catalog.updateTopology(current -> {
+            if (current.isReplaced(node)) {
+                throw Catalog.createReplacedError(address.nodeId());
+            }
+            return current.registerNode(address, node.processToken());
+        });
         node = Objects.requireNonNull(updated.nodes().get(address.nodeId()));
         stableAtNanos = computeStableTime();
         evictionCount++;
+        rejoined = true;
         LOG.warn("node {} was evicted and has rejoined as incarnation {}", address.nodeId(), node.incarnation());
         installTopology(updated);
         listeners.forEach(Runnable::run);

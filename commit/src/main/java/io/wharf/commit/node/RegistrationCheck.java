@@ -1,11 +1,16 @@
 package io.wharf.commit.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcException;
+import io.wharf.store.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +31,33 @@ public final class RegistrationCheck {
     private static final int POLLS_PER_HEARTBEAT = 10;
 
     private RegistrationCheck() {}
+
+    /**
+     * Throws 55000 if a node of a release without a {@link ClusterIdentity} renews its leases in {@code storage}. It writes nothing, and
+     * blocks for the failure timeout if such a node has not shut down gracefully.
+     */
+    public static void checkNoEarlierRelease(ObjectStore storage, CommitOptions options) {
+        if (ClusterIdentity.findIdentity(storage).isPresent()) {
+            return;
+        }
+        Catalog catalog = new Catalog(storage);
+        Map<String, Optional<Heartbeat>> heartbeats = new HashMap<>();
+        catalog.readTopology()
+                .getUpNodes()
+                .forEach(node -> heartbeats.put(node.getNodeId(), catalog.findHeartbeat(node.getNodeId())));
+        if (!heartbeats.isEmpty()) {
+            Uninterruptibles.sleepUninterruptibly(options.failureTimeout());
+        }
+        heartbeats.forEach((nodeId, heartbeat) -> {
+            // A node of this release stores the identity before its first heartbeat.
+            if (!heartbeat.equals(catalog.findHeartbeat(nodeId))
+                    && ClusterIdentity.findIdentity(storage).isEmpty()) {
+                throw new WharfException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "node %s runs an earlier release; stop all nodes before the upgrade".formatted(nodeId));
+            }
+        });
+    }
 
     /** Blocks for at most the failure timeout. The record of {@code nodeId} is left to its registration. */
     public static void evictUnconfirmedNodes(String nodeId, CommitEnvironment environment) {

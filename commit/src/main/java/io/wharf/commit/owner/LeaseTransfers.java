@@ -11,10 +11,15 @@ import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.replica.Replicas;
+import io.wharf.common.WharfException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /** Moves leases when no failure is involved: on request, back to the preferred group, for balance, and at shutdown. */
@@ -51,15 +56,33 @@ public final class LeaseTransfers {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
         boolean stable = membership.isStable();
+        // A node that is cut off from the holder would interrupt the writes of the nodes that are not.
+        Map<NodeRecord, Boolean> pingResults = new HashMap<>();
+        Predicate<DatabaseRecord> hasReachableHolder = database -> topology.findHolder(database.lease())
+                .map(holder -> pingResults.computeIfAbsent(holder, this::answersPing))
+                .orElse(true);
         takeLeases(topology.getLiveDatabases().stream()
                 .filter(database -> owners.hasEnded(database)
                         || (stable
                                 && isDisplaced(database)
-                                && nodeChooser.chooseNode(topology, database).equals(Optional.of(self))))
+                                && nodeChooser.chooseNode(topology, database).equals(Optional.of(self))
+                                && hasReachableHolder.test(database)))
                 .toList());
         if (stable) {
-            takeLeases(balancer.chooseDatabases(membership.getTopology(), self));
+            takeLeases(balancer.chooseDatabases(membership.getTopology(), self).stream()
+                    .filter(hasReachableHolder)
+                    .toList());
         }
+    }
+
+    private boolean answersPing(NodeRecord node) {
+        return peers.callPeer(
+                        node,
+                        PeerMethod.PING,
+                        ByteString.EMPTY,
+                        environment.options().responseTimeout())
+                .handle((_, failure) -> failure == null)
+                .join();
     }
 
     /** Takes a database that prefers this node's group, and waits until it accepts writes or the takeover times out. */
@@ -101,26 +124,35 @@ public final class LeaseTransfers {
                 && !database.lease().groupName().equals(groupName);
     }
 
+    /** A database that cannot be read stays with its holder, and its error is thrown after the others have moved. */
     private void takeLeases(List<DatabaseRecord> databases) {
-        for (List<DatabaseRecord> batch : Lists.partition(databases, BATCH_LEASE_COUNT)) {
+        Map<DatabaseRecord, WharfException> failures = new ConcurrentHashMap<>();
+        for (List<DatabaseRecord> candidates : Lists.partition(databases, BATCH_LEASE_COUNT)) {
             if (leaving) {
                 return;
             }
+            // Replaying while the old owner still serves leaves only the fence for the gap.
+            List<DatabaseRecord> batch = candidates.stream()
+                    .gather(Gatherers.mapConcurrent(BATCH_LEASE_COUNT, database -> {
+                        try {
+                            replicas.openReplica(database.id()).confirmHead();
+                        } catch (WharfException e) {
+                            failures.put(database, e);
+                        }
+                        return database;
+                    }))
+                    .filter(database -> !failures.containsKey(database))
+                    .toList();
             takeBatch(batch);
             batch.forEach(database ->
                     owners.awaitTakeover(database.id(), environment.options().heartbeatInterval()));
         }
+        if (!failures.isEmpty()) {
+            throw failures.values().iterator().next();
+        }
     }
 
     private void takeBatch(List<DatabaseRecord> databases) {
-        // Replaying while the old owner still serves leaves only the fence for the gap.
-        var _ = databases.stream()
-                .map(database -> replicas.openReplica(database.id()))
-                .gather(Gatherers.mapConcurrent(BATCH_LEASE_COUNT, replica -> {
-                    replica.confirmHead();
-                    return replica;
-                }))
-                .toList();
         NodeRecord self = membership.getNode();
         Set<DatabaseRecord> expectedRecords = Set.copyOf(databases);
         Topology topology = membership.updateTopology(current -> current.isUp(self)

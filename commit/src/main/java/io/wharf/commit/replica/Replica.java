@@ -164,6 +164,11 @@ public final class Replica {
         return () -> pastVersions.remove(version);
     }
 
+    /** Makes the node's current pins durable, or throws 57P03. */
+    public void publishPins() {
+        pinPublisher.run();
+    }
+
     /** Records that this node writes {@code tableId}, so that it prefetches the table's new key indexes. */
     public void recordWrite(long tableId) {
         if (!writtenTableIds.contains(tableId)) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodePins;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.SharedRefresh;
@@ -141,7 +142,8 @@ public final class Replicas {
         long nowNanos = environment.ticker().read();
         if (!pins.equals(publishedPins) || nowNanos - publishedAtNanos > PIN_RENEWAL_INTERVAL.toNanos()) {
             publishedPins = null;
-            catalog.writePins(membership.getNode().getNodeId(), new NodePins(++pinSequence, pins));
+            NodeRecord self = membership.getNode();
+            catalog.writePins(self.getNodeId(), new NodePins(++pinSequence, pins, self.incarnation()));
             publishedPins = pins;
             publishedAtNanos = nowNanos;
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Event#AUTHENTICATED}. The frames' method id is the protocol version, and their call id marks a bulk client.
  */
 final class Handshake extends SimpleChannelInboundHandler<Frame> {
-    private static final int PROTOCOL_VERSION = 1;
+    private static final int PROTOCOL_VERSION = 2;
     private static final int CHALLENGE_BYTES = 16;
     private static final int TIMEOUT_SECONDS = 10;
     private static final SecureRandom RANDOM = new SecureRandom();

@@ -1,5 +1,6 @@
 package io.wharf.common.rpc;
 
+import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -195,9 +196,28 @@ public final class RpcClient implements AutoCloseable {
         private boolean awaitingResponse;
         private long silenceStartNanos;
 
+        /** Resolves a host name again, since its address may have changed. The resolver may block, so it gets a thread of its own. */
         void openChannel() {
+            String host = address.getHostString();
+            if (InetAddresses.isInetAddress(host)) {
+                connectTo(new InetSocketAddress(host, address.getPort()));
+            } else {
+                var _ = CompletableFuture.supplyAsync(
+                                () -> new InetSocketAddress(host, address.getPort()),
+                                Thread.ofPlatform().name("rpc-resolver").daemon()::start)
+                        .thenAcceptAsync(this::connectTo, eventLoop);
+            }
+        }
+
+        private void connectTo(InetSocketAddress target) {
+            if (target.isUnresolved()) {
+                closeSession(Reason.CONNECTION_LOST, "the host name cannot be resolved");
+            }
+            if (!equals(session)) {
+                return;
+            }
             ChannelFuture connecting =
-                    transport.createClientBootstrap(eventLoop, isBulk, this).connect(address);
+                    transport.createClientBootstrap(eventLoop, isBulk, this).connect(target);
             channel = connecting.channel();
             var _ = connecting.addListener(future -> {
                 Throwable cause = future.cause();

@@ -40,10 +40,25 @@ final class TableVacuum {
             if (session.access.ownsObject(
                     session.access.getDatabase().getRelation(catalog, relation), relation.schemaName())) {
                 var _ = session.activeStatement.runPreparation(
-                        session.settings.getValues().getStatementTimeoutMillis(), () -> vacuumTable(relation.id()));
+                        session.settings.getValues().getStatementTimeoutMillis(),
+                        () -> vacuumUnlessDropped(relation.id()));
             } else {
                 session.sendNotice("permission denied to vacuum \"%s\", skipping it".formatted(relation.name()));
             }
+        }
+    }
+
+    /** Returns false if the table has been dropped meanwhile. */
+    private boolean vacuumUnlessDropped(long tableId) {
+        try {
+            var _ = vacuumTable(tableId);
+            return true;
+        } catch (WharfException exception) {
+            CancellationPoints.checkCancelled();
+            if (session.database.getCatalog(true).findRelation(tableId).isPresent()) {
+                throw exception;
+            }
+            return false;
         }
     }
 

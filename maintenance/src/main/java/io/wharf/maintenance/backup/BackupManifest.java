@@ -16,7 +16,7 @@ public record BackupManifest(
         List<Database> databases,
         @Nullable String clusterId) {
 
-    /** A database as of {@code version}: the checkpoint that {@code root} names, the log after it, and their files. */
+    /** A database as of {@code version}: the checkpoint that {@code root} names, any log after it, and their files. */
     public record Database(
             String id, String name, String groupName, long version, long epoch, LogRoot root, List<Copy> objects) {}
 

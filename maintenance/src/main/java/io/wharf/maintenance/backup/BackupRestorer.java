@@ -3,6 +3,7 @@ package io.wharf.maintenance.backup;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.ClusterStore;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one backup into empty storage. The result names no node, so it cannot reach the original cluster. */
@@ -42,8 +44,12 @@ public final class BackupRestorer {
         return manifest;
     }
 
-    /** No compute node can open {@code storage} until this returns, and an interrupted call can be repeated. */
     public void restoreBackup(ObjectStore storage) {
+        restoreBackup(storage, UnaryOperator.identity());
+    }
+
+    /** No compute node can open {@code storage} until this returns, and an interrupted call can be repeated. */
+    public void restoreBackup(ObjectStore storage, UnaryOperator<AccessPolicy> policyUpdate) {
         ClusterIdentity identity = ClusterIdentity.beginRestore(storage);
         Stopwatch sinceClaim = Stopwatch.createStarted();
         ClusterStore store = new ClusterStore(storage, identity, Ticker.systemTicker());
@@ -62,7 +68,7 @@ public final class BackupRestorer {
             store.putFile(object.key(), file);
             return object;
         });
-        catalog.updateAccessPolicy(_ -> manifest.policy());
+        catalog.updateAccessPolicy(_ -> policyUpdate.apply(manifest.policy()));
         catalog.updateTopology(topology ->
                 new Topology(topology.revision(), topology.nodes(), records, topology.maxRemovedIncarnation()));
         // Until then, a process of a cluster that was deleted from this storage may still acknowledge commits.

@@ -8,19 +8,16 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Checkpoints;
-import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
-import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.maintenance.backup.BackupManifest.Copy;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.ObjectStore;
-import io.wharf.table.Changes;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
@@ -28,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +35,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * Writes one backup. It only reads the cluster, and pins nothing: if the collector overtakes it, it continues from a newer
@@ -53,7 +50,7 @@ public final class BackupWriter {
     private final Set<String> verifiedKeys = ConcurrentHashMap.newKeySet();
     private final AtomicLong copiedBytes = new AtomicLong();
 
-    /** Log entries and counters are not shared between backups, since a restored cluster reuses their keys. */
+    /** Checkpoints and counters are not shared between backups. */
     private final String privatePrefix = "logs/" + UUID.randomUUID() + "/";
 
     public BackupWriter(ObjectStore store, TableStorage tableStorage, BackupLocation location) {
@@ -137,37 +134,22 @@ public final class BackupWriter {
     }
 
     private BackupManifest.Database copySnapshot(DatabaseRecord database, ManifestLog log, LogRoot root, LogHead head) {
-        long baseVersion = root.checkpointVersion();
-        Set<ObjectReference> references = ConcurrentHashMap.newKeySet();
-        references.addAll(Checkpoints.listChunks(log, root));
-        references.addAll(new HistoryReader(log, tableStorage)
-                .readVersion(baseVersion)
-                .state()
-                .listObjects());
-        List<Copy> objects = new ArrayList<>(Transfers.runTransfers(
-                LongStream.rangeClosed(baseVersion + 1, head.getVersion())
-                        .boxed()
-                        .toList(),
-                (version, file) -> {
-                    String key = log.getEntryKey(version);
-                    StoredEntry entry = log.readEntry(version).orElseThrow(() -> createMissingError(key));
-                    entry.parseChanges().forEach(changes -> references.addAll(Changes.listObjects(changes)));
-                    return storePrivateFile(
-                            key, Files.write(file, entry.content().toByteArray()));
-                }));
-        if (isCollected(log, root)) {
-            // A trimmed slot may have been refilled by a former owner.
-            throw createMissingError(log.getEntryKey(baseVersion + 1));
-        }
+        long version = head.getVersion();
+        List<Copy> objects = Collections.synchronizedList(new ArrayList<>());
+        // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
+        // since.
+        String checkpointKey = version == 0
+                ? ""
+                : Checkpoints.exportCheckpoint(
+                        log,
+                        head,
+                        (key, content) -> objects.add(Transfers.runTransfer(
+                                key, (_, file) -> storePrivateFile(key, Files.write(file, content.toByteArray())))));
         // The counters are read after the head, so that they exceed every value in it.
         objects.addAll(Transfers.runTransfers(store.listAllObjects(log.getCounterPrefix()), this::copyCounter));
-        if (baseVersion > 0) {
-            objects.add(Transfers.runTransfer(
-                    root.checkpointKey(), (key, file) -> storePrivateFile(key, downloadObject(key, file))));
-        }
-        objects.addAll(Transfers.runTransfers(references, this::copySharedObject));
+        objects.addAll(Transfers.runTransfers(Set.copyOf(head.state().listObjects()), this::copySharedObject));
         HistoryRetention history = root.history();
-        LogRoot copiedRoot = new LogRoot(baseVersion, root.checkpointKey(), baseVersion, baseVersion, false, null)
+        LogRoot copiedRoot = new LogRoot(version, checkpointKey, version, version, false, null)
                 .withRetention(history == null ? null : Duration.ofSeconds(history.seconds()));
         return new BackupManifest.Database(
                 database.id(),

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -63,6 +64,7 @@ final class LiveDatabaseCollector implements Collector {
     private final Map<String, Long> deadVersionsByKey = new HashMap<>();
     private final ReferencedObjects referencedObjects = new ReferencedObjects();
     private long horizonVersion;
+    private @Nullable LogRoot horizonRoot;
     private long expiredVersion;
     private @Nullable HistoryRetention observedHistory;
     private long observedAtNanos;
@@ -120,13 +122,15 @@ final class LiveDatabaseCollector implements Collector {
         }
         nextRoundNanos = ticker.read() + retention.toNanos() / 2;
         listedAtNanos = ticker.read();
+        unmarkSharedObjects(readHead(0, false));
+        // The floor rises before the pins are read, so that no past version below it is pinned afterwards,
+        // and before any entry is deleted, so that a reader can tell a trimmed slot from an empty one.
+        horizonRoot = raiseFloor();
     }
 
     @Override
     public void deleteGarbage(PinSet pins) {
-        unmarkSharedObjects(readHead(0, false));
-        // The floor rises before any entry is deleted, so that a reader can tell a trimmed slot from an empty one.
-        LogRoot root = raiseFloor();
+        LogRoot root = Objects.requireNonNull(horizonRoot);
         if (root.trimmedVersion() < root.floorVersion()) {
             deleter.deleteEntries(root.trimmedVersion(), root.floorVersion());
             log.updateRoot(current -> current.markTrimmed(root.floorVersion()));

@@ -66,6 +66,18 @@ public record ClusterDirectory(Path path) {
         PrivateFiles.writeFile(getLayoutFile(), ClusterLayout.JSON.writeValueAsString(layout));
     }
 
+    /** Exists from before a restore creates the layout until it has succeeded. */
+    Path getRestoreMarker() {
+        return path.resolve("restore.incomplete");
+    }
+
+    void checkNoIncompleteRestore() {
+        if (Files.exists(getRestoreMarker())) {
+            throw new UsageException(
+                    path + " holds an incomplete restore; run wharf restore again, or use another directory");
+        }
+    }
+
     void deleteLayout() throws IOException {
         Files.delete(getLayoutFile());
     }

@@ -18,6 +18,7 @@ import io.wharf.server.node.StorageNodes;
 import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class LocalCluster {
     public void startCluster(@Nullable Integer basePort, @Nullable Path configurationFile) throws IOException {
         PrivateFiles.createDirectory(directory.path());
         try (var _ = directory.lockCluster()) {
+            directory.checkNoIncompleteRestore();
             if (!directory.hasCluster()
                     || basePort != null
                     || configurationFile != null
@@ -73,37 +75,57 @@ public final class LocalCluster {
             throws IOException {
         PrivateFiles.createDirectory(directory.path());
         try (var _ = directory.lockCluster()) {
+            if (directory.hasCluster() && Files.exists(directory.getRestoreMarker())) {
+                deleteIncompleteRestore();
+            }
             if (directory.hasCluster()) {
                 throw new UsageException(directory.path() + " already holds a cluster; restore into a new directory");
             }
-            configureCluster(basePort, configurationFile);
+            PrivateFiles.writeFile(
+                    directory.getRestoreMarker(), restorer.getManifest().name());
+            try {
+                configureCluster(basePort, configurationFile);
+            } catch (IOException | RuntimeException exception) {
+                Files.delete(directory.getRestoreMarker());
+                throw exception;
+            }
             ClusterLayout layout = directory.readLayout();
             List<LocalNode> storageNodes =
                     layout.nodes().stream().filter(node -> !node.isCompute()).toList();
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 new NodeLauncher(directory).startNodes(storageNodes, Set.of(NodeState.UP));
-                restorer.restoreBackup(connection.getStore());
-                Catalog catalog = connection.openCatalog();
-                catalog.findRole(layout.user())
-                        .ifPresent(role -> catalog.putRole(new Role(
-                                role.id(),
-                                role.name(),
-                                true,
-                                true,
-                                true,
-                                ScramVerifier.createFromPassword(layout.password()),
-                                role.parentRoles())));
+                restorer.restoreBackup(
+                        connection.getStore(),
+                        policy -> policy.findRole(layout.user())
+                                .map(role -> policy.putRole(new Role(
+                                        role.id(),
+                                        role.name(),
+                                        true,
+                                        true,
+                                        true,
+                                        ScramVerifier.createFromPassword(layout.password()),
+                                        role.parentRoles())))
+                                .orElse(policy));
             } catch (IOException | RuntimeException exception) {
-                // Otherwise cluster start would open an empty warehouse here.
-                stopNodes(storageNodes);
-                for (LocalNode node : storageNodes) {
-                    Directories.deleteDirectory(directory.getNodeDirectory(node).path());
-                }
-                directory.deleteLayout();
+                deleteIncompleteRestore();
                 throw exception;
+            }
+            Files.delete(directory.getRestoreMarker());
+            // A marker that returned after a power loss would let the next restore delete a cluster in use.
+            try (FileChannel channel = FileChannel.open(directory.path())) {
+                channel.force(true);
             }
         }
         startCluster(null, null);
+    }
+
+    private void deleteIncompleteRestore() throws IOException {
+        List<LocalNode> nodes = directory.readLayout().nodes();
+        stopNodes(nodes);
+        for (LocalNode node : nodes) {
+            Directories.deleteDirectory(directory.getNodeDirectory(node).path());
+        }
+        directory.deleteLayout();
     }
 
     /** A storage node counts as started while it recovers, since it may be waiting for another stopped node. */
@@ -215,7 +237,8 @@ public final class LocalCluster {
 
     /** Stops the compute nodes first, since they record their shutdown in storage. */
     public void stopCluster() throws IOException {
-        try (var _ = lockExistingCluster()) {
+        directory.checkCluster();
+        try (var _ = directory.lockCluster()) {
             List<LocalNode> nodes = directory.readLayout().nodes();
             stopNodes(nodes.stream().filter(LocalNode::isCompute).toList());
             stopNodes(nodes.stream().filter(node -> !node.isCompute()).toList());
@@ -224,6 +247,7 @@ public final class LocalCluster {
 
     private FileChannel lockExistingCluster() throws IOException {
         directory.checkCluster();
+        directory.checkNoIncompleteRestore();
         return directory.lockCluster();
     }
 

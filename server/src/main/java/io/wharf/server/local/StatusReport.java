@@ -20,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public record StatusReport(
         List<DatabaseEntry> databases,
         @Nullable String databasesError) {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
+    private static final int MAX_TIMEOUT_COUNT = 8;
 
     /** {@code commitRequestBytes} is the size of the commit requests that a compute node has received as an owner. */
     public record NodeEntry(
@@ -77,9 +80,7 @@ public record StatusReport(
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 Future<Set<Integer>> exclusions =
                         CompletableFuture.supplyAsync(connection::fetchExcludedNodes, threads);
-                status = CompletableFuture.supplyAsync(
-                                () -> ClusterStatus.readStatus(connection.openCatalog()), threads)
-                        .get(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                status = awaitStatus(connection, nodes, threads);
                 databasesError = null;
                 excludedNodes = exclusions.get();
             } catch (TimeoutException | ExecutionException exception) {
@@ -109,6 +110,33 @@ public record StatusReport(
                 nodes,
                 status.databases().stream().map(StatusReport::describeDatabase).toList(),
                 databasesError);
+    }
+
+    /** On a busy machine this process is slow itself, so it waits beyond the timeout while the compute nodes may have storage. */
+    private static ClusterStatus awaitStatus(StoreConnection connection, List<NodeEntry> nodes, Executor threads)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        Supplier<ClusterStatus> reader = () -> ClusterStatus.readStatus(connection.openCatalog());
+        CompletableFuture<ClusterStatus> status = CompletableFuture.supplyAsync(reader, threads);
+        for (int timeoutCount = 1; ; timeoutCount++) {
+            try {
+                return status.get(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (TimeoutException | ExecutionException exception) {
+                List<NodeState> states = nodes.stream()
+                        .filter(entry -> entry.node.isCompute() && entry.pid != null)
+                        .gather(Gatherers.mapConcurrent(
+                                nodes.size(),
+                                entry -> MonitoringServer.probeState(entry.node.host(), entry.node.httpPort())))
+                        .toList();
+                boolean mayHaveStorage = states.contains(NodeState.UP)
+                        || (states.contains(NodeState.UNRESPONSIVE) && !states.contains(NodeState.UNAVAILABLE));
+                if (timeoutCount == MAX_TIMEOUT_COUNT || !mayHaveStorage) {
+                    throw exception;
+                }
+                if (status.isCompletedExceptionally()) {
+                    status = CompletableFuture.supplyAsync(reader, threads);
+                }
+            }
+        }
     }
 
     public String formatJson() throws IOException {

@@ -71,8 +71,10 @@ public record ComputeNode(
     public void startNode(@Nullable Path adminPasswordFile) throws IOException {
         SSLContext clientTls = createClientTls();
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
-        ClusterStore clusterStore =
-                StoreConnection.retryUntilAvailable(() -> ClusterStore.openOrCreate(connection.getStore()));
+        ClusterStore clusterStore = StoreConnection.retryUntilAvailable(() -> {
+            RegistrationCheck.checkNoEarlierRelease(connection.getStore(), CommitOptions.DEFAULT);
+            return ClusterStore.openOrCreate(connection.getStore());
+        });
         // The original of a restored cluster has the same database ids, and may have the same secret and addresses.
         RpcTransport transport = clusterStore.getKeyPrefix().isEmpty()
                 ? connection.getTransport()
@@ -149,7 +151,9 @@ public record ComputeNode(
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
         runtime.markStarted(() -> !store.isAvailable()
                 ? NodeState.UNAVAILABLE
-                : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
+                : commits.getTopology().isReplaced(commits.getNode())
+                        ? NodeState.REPLACED
+                        : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
     }
 
@@ -204,7 +208,7 @@ public record ComputeNode(
     }
 
     /** The role comes last, since any role marks the cluster as initialized. Other nodes may initialize it concurrently. */
-    private static void initializeCluster(Catalog catalog, CommitService commits, String password) throws IOException {
+    public static void initializeCluster(Catalog catalog, CommitService commits, String password) throws IOException {
         Role admin = new Role(ADMIN_USER, true, ScramVerifier.createFromPassword(password));
         var _ = StoreConnection.retryUntilAvailable(() -> {
             if (catalog.readTopology().getLiveDatabases().isEmpty()) {

@@ -5,13 +5,14 @@ import io.wharf.store.StorageNodeStatus;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a node process. A node reports the first five itself. */
+/** The state of a node process. A node reports the first six itself. */
 public enum NodeState {
     STARTING("it is starting. If this lasts, its log says what it waits for"),
     RECOVERING("it does not vote until it has caught up with its peers. Start the other storage nodes"),
     UNAVAILABLE("storage does not answer it, so it refuses statements. Check the storage nodes and its network"),
     DEGRADED(
             "it cannot write to its directory, so other nodes flush in its place. Free space on its disk, or repair it"),
+    REPLACED("another process has started with its --id, so it refuses statements. Stop it"),
     UP(null),
     UNRESPONSIVE("its process does not answer. Check whether it is paused, overloaded or cut off"),
     DOWN("its process is not running. Start it");

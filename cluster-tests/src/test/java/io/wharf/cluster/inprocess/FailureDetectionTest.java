@@ -1,0 +1,129 @@
+package io.wharf.cluster.inprocess;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.Topology;
+import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.node.ClusterClock;
+import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.node.CommitOptions;
+import io.wharf.commit.node.PeerInterceptor;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.common.rpc.RpcException;
+import io.wharf.common.rpc.RpcTransport;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Takeovers with slow storage, many failures and partitions between compute nodes. */
+class FailureDetectionTest extends InProcessCluster {
+    @Test
+    void replacesAPausedOwnerWhileHeartbeatReadsAreSlow() {
+        setOptions(AUTOMATIC_FAILOVER);
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        InProcessNode watcher = startNode("etl-0");
+        watcher.store.injectAlways(Operation.READ, "/heartbeats/", request -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(600));
+            return request.get();
+        });
+
+        pauseNode(owner);
+
+        waitUntil(() -> watcher.ownsDatabase(counters));
+    }
+
+    @Test
+    void timesManySilentNodesConcurrently() {
+        setOptions(AUTOMATIC_FAILOVER);
+        network.isolateNode("ingest-0");
+        startNode("ingest-0");
+
+        catalog.updateTopology(topology -> {
+            Topology updated = topology;
+            for (int index = 1; index < 100; index++) {
+                updated = updated.registerNode(new NodeAddress("ingest-" + index, "ingest", "127.0.0.1", 0, 0));
+            }
+            return updated;
+        });
+
+        waitUntil(() -> catalog.readTopology().getUpNodes().size() == 1);
+    }
+
+    @Test
+    void movesAnUnreachableOwnersDatabaseToTheOnlyOtherNodeOnce() {
+        setOptions(createOptions(Duration.ofSeconds(3), Duration.ZERO, Duration.ofSeconds(1), TIMEOUT));
+        startNode("ingest-0").createCounters(DATABASE);
+        CounterTable counters = startNode("etl-0").openCounters(DATABASE);
+
+        network.isolateNode("ingest-0");
+
+        waitUntilAsserted(() -> counters.putCounter(1, 1));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+        assertThat(readLease(DATABASE).epoch()).isEqualTo(2);
+        network.restoreLinks();
+        waitUntil(() -> readLease(DATABASE).nodeId().equals("ingest-0"));
+    }
+
+    @Test
+    void aNodeWhoseConnectionsAreRejectedTakesNoLeaseFromALiveOwner() {
+        startNode("etl-0").createCounters(DATABASE);
+        catalog.updateTopology(
+                topology -> topology.updateDatabases(_ -> true, database -> database.withPreferredGroup("ingest")));
+        AtomicInteger callCount = new AtomicInteger();
+        PeerInterceptor firewall = new PeerInterceptor() {
+            @Override
+            public CompletableFuture<ByteString> interceptCall(
+                    String targetNodeId,
+                    PeerMethod method,
+                    Duration timeout,
+                    Supplier<CompletableFuture<ByteString>> call) {
+                callCount.incrementAndGet();
+                return CompletableFuture.failedFuture(
+                        new RpcException(RpcException.Reason.CONNECTION_REFUSED, false, "injected"));
+            }
+
+            @Override
+            public boolean acceptsPush(String sourceNodeId) {
+                return false;
+            }
+        };
+
+        try (RpcTransport transport = new RpcTransport("test-rpc", 1, "test secret");
+                var _ = CommitService.start(
+                        new NodeAddress("ingest-0", "ingest", "127.0.0.1", 0, 0),
+                        new CommitEnvironment(
+                                store,
+                                createTableStorage(store),
+                                transport,
+                                CommitOptions.DEFAULT,
+                                Ticker.systemTicker(),
+                                new ClusterClock(InstantSource.system(), Ticker.systemTicker()),
+                                firewall))) {
+            waitUntil(() -> callCount.get() > 20);
+            assertThat(readLease(DATABASE).epoch()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void anUnreadableDatabaseDoesNotKeepOthersFromReturningToTheirGroup() {
+        InProcessNode etl = startNode("etl-0");
+        CounterTable damaged = etl.createCounters("damaged");
+        CounterTable counters = etl.createCounters(DATABASE);
+        store.putObject(openLog(damaged).getDatabasePrefix() + "root", ByteString.copyFromUtf8("{"));
+        catalog.updateTopology(
+                topology -> topology.updateDatabases(_ -> true, database -> database.withPreferredGroup("ingest")));
+
+        InProcessNode ingest = startNode("ingest-0");
+
+        waitUntil(() -> ingest.ownsDatabase(counters));
+    }
+}

@@ -1,0 +1,70 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.local.LocalNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InterruptedCommandTest {
+    @Test
+    void statusWaitsForAClusterThatAnswersLate(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest");
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            for (LocalNode node : cluster.readLayout().nodes()) {
+                cluster.pauseNode(node.id());
+            }
+            Future<JsonNode> status = executor.submit(cluster::readStatus);
+            Thread.sleep(Duration.ofSeconds(10));
+            for (LocalNode node : cluster.readLayout().nodes()) {
+                cluster.resumeNode(node.id());
+            }
+
+            assertThat(status.get().get("databases").findValuesAsText("name")).containsExactly("wharf");
+        }
+    }
+
+    @Test
+    void aKilledRestoreCannotBeStartedAndCanBeRepeated(
+            @TempDir Path directory, @TempDir Path newDirectory, @TempDir Path location) throws Exception {
+        try (TestCluster original = TestCluster.start(directory, "ingest")) {
+            original.executeSql("ingest-0", "CREATE TABLE orders AS SELECT 7 AS id");
+            original.runWharf("backup", location.toString());
+        }
+        Path target = newDirectory.resolve("cluster");
+        Callable<TestCluster> restore =
+                () -> TestCluster.restoreBackup(newDirectory, List.of(location.toString()), "ingest");
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<TestCluster> killed = executor.submit(restore);
+            await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(target.resolve("witness/node.lock")));
+            ProcessHandle.current()
+                    .children()
+                    .filter(child -> child.info().commandLine().orElse("").contains(location.toString()))
+                    .forEach(ProcessHandle::destroyForcibly);
+            assertThatThrownBy(killed::get).isInstanceOf(ExecutionException.class);
+
+            assertThatThrownBy(() -> Programs.runWharf(List.of("cluster", "start", "--dir=" + target))
+                            .getCheckedOutput())
+                    .hasMessageContaining("incomplete restore");
+            try (TestCluster restored = restore.call()) {
+                assertThat(restored.queryLong("ingest-0", "TABLE orders")).isEqualTo(7);
+            }
+        } finally {
+            var _ = Programs.runWharf(List.of("cluster", "stop", "--dir=" + target));
+        }
+    }
+}
