@@ -6,22 +6,37 @@ import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStore.ObjectPage;
 import io.wharf.store.ObjectStore.ObjectSummary;
 import io.wharf.store.ObjectStore.StoredObject;
+import io.wharf.store.StoreUnavailableException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Tests at start-up the conditional writes and the listings on which leases and the manifest log depend. */
 final class BucketProbe {
     private static final int RACER_COUNT = 8;
+    private static final int MAX_RACE_COUNT = 10;
 
     private BucketProbe() {}
 
     /** Throws {@link IllegalStateException} if {@code store} violates the contract of {@link ObjectStore}. */
     static void verifyStore(ObjectStore store, String storeName) {
-        verifyConditionalWrites(store, storeName, "probes/" + UUID.randomUUID());
+        for (int attempt = 1; ; attempt++) {
+            try {
+                verifyConditionalWrites(store, storeName, "probes/" + UUID.randomUUID());
+                break;
+            } catch (StoreUnavailableException e) {
+                // A loser of the race that the SDK has retried cannot know its outcome.
+                if (attempt == MAX_RACE_COUNT
+                        || !(e.getCause() instanceof S3Exception refusal
+                                && refusal.statusCode() == ConditionalWriter.PRECONDITION_FAILED)) {
+                    throw e;
+                }
+            }
+        }
         verifyListing(store, storeName, "probes/" + UUID.randomUUID() + "/");
     }
 

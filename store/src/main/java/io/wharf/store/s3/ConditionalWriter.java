@@ -17,6 +17,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class ConditionalWriter {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MIN_BYTES_PER_SECOND = 256 << 10;
     private static final int MAX_CONFLICT_COUNT = 8;
     static final int CONFLICT = 409;
     static final int PRECONDITION_FAILED = 412;
@@ -35,9 +36,10 @@ final class ConditionalWriter {
 
     String putUnconditionally(String key, ByteString content) {
         Payload payload = Payload.fromBytes(content);
-        return client.putObject(
-                        request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()),
-                        payload.createBody())
+        return UploadWatchdog.runUpload(
+                        payload,
+                        body -> client.putObject(
+                                request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), body))
                 .eTag();
     }
 
@@ -56,11 +58,10 @@ final class ConditionalWriter {
         WriteId writeId = WriteId.generateId();
         Payload payload = Payload.fromBytes(content);
         request.bucket(bucket).key(key).metadata(writeId.toMetadata()).contentMD5(payload.computeMd5());
-        request.overrideConfiguration(configuration -> {
-            if (content.size() <= FileUploader.MIN_PART_BYTES) {
-                configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT);
-            }
-        });
+        request.overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(
+                content.size() <= FileUploader.MIN_PART_BYTES
+                        ? ATTEMPT_TIMEOUT
+                        : Duration.ofSeconds(content.size() / MIN_BYTES_PER_SECOND)));
         boolean wasRepeated = false;
         for (int conflictCount = 0; ; conflictCount++) {
             try {

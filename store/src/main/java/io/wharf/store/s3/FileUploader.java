@@ -30,9 +30,10 @@ final class FileUploader {
         }
         if (sizeBytes <= MIN_PART_BYTES) {
             Payload payload = Payload.fromFile(sourceFile, 0, sizeBytes);
-            return client.putObject(
-                            request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()),
-                            payload.createBody())
+            return UploadWatchdog.runUpload(
+                            payload,
+                            body -> client.putObject(
+                                    request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), body))
                     .eTag();
         }
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
@@ -46,13 +47,15 @@ final class FileUploader {
                     .gather(Gatherers.mapConcurrent(CONCURRENT_PART_COUNT, partNumber -> {
                         long offset = (partNumber - 1) * partBytes;
                         Payload payload = Payload.fromFile(sourceFile, offset, Math.min(partBytes, sizeBytes - offset));
-                        String etag = client.uploadPart(
-                                        request -> request.bucket(bucket)
-                                                .key(key)
-                                                .uploadId(uploadId)
-                                                .partNumber(partNumber)
-                                                .contentMD5(payload.computeMd5()),
-                                        payload.createBody())
+                        String etag = UploadWatchdog.runUpload(
+                                        payload,
+                                        body -> client.uploadPart(
+                                                request -> request.bucket(bucket)
+                                                        .key(key)
+                                                        .uploadId(uploadId)
+                                                        .partNumber(partNumber)
+                                                        .contentMD5(payload.computeMd5()),
+                                                body))
                                 .eTag();
                         return CompletedPart.builder()
                                 .partNumber(partNumber)

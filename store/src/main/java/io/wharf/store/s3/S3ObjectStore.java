@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import javax.xml.stream.XMLStreamException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -107,13 +109,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 .httpClientBuilder(Apache5HttpClient.builder())
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES));
+        // The SDK reports a connection that closes within an XML body as a parse error.
+        ClientOverrideConfiguration.Builder overrides = ClientOverrideConfiguration.builder()
+                .retryStrategy(strategy -> strategy.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class));
         if (config.endpoint() != null) {
             // Compatible servers differ in their support of virtual hosts.
-            builder.endpointOverride(config.endpoint())
-                    .forcePathStyle(true)
-                    .overrideConfiguration(
-                            configuration -> configuration.addExecutionInterceptor(new RefusalInterceptor()));
+            builder.endpointOverride(config.endpoint()).forcePathStyle(true);
+            overrides.addExecutionInterceptor(new RefusalInterceptor());
         }
+        builder.overrideConfiguration(overrides.build());
         if (config.accessKeyId() != null) {
             builder.credentialsProvider(StaticCredentialsProvider.create(
                     AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey())));

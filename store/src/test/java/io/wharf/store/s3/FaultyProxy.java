@@ -10,13 +10,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 
 /** A TCP proxy on loopback that truncates the responses to the first requests that match a pattern. */
 final class FaultyProxy implements AutoCloseable {
     enum Action {
         DISCONNECT,
-        STALL
+        STALL,
+        /** Stops reading the request, and keeps the connection open even after the server has closed it. */
+        STALL_REQUEST
     }
 
     /** Applies {@code action} after {@code responseBytes} of each of the first {@code requestCount} matches. */
@@ -33,6 +36,10 @@ final class FaultyProxy implements AutoCloseable {
 
     FaultyProxy(URI serverEndpoint, Fault fault) throws IOException {
         this.fault = fault;
+        if (fault.action() == Action.STALL_REQUEST) {
+            // Otherwise the kernel may buffer the whole request.
+            listener.setReceiveBufferSize(1 << 16);
+        }
         startTask(() -> {
             while (true) {
                 Socket client = listener.accept();
@@ -68,6 +75,7 @@ final class FaultyProxy implements AutoCloseable {
                                 .lookingAt()
                         && matchCount.incrementAndGet() <= fault.requestCount()) {
                     remainingBytes.set(fault.responseBytes());
+                    holdStalledConnection();
                 }
                 server.getOutputStream().write(buffer, 0, length);
             }
@@ -84,6 +92,15 @@ final class FaultyProxy implements AutoCloseable {
                     return;
                 }
             }
+            if (remainingBytes.get() <= 0) {
+                holdStalledConnection();
+            }
+        }
+    }
+
+    private void holdStalledConnection() {
+        while (fault.action() == Action.STALL_REQUEST && !Thread.currentThread().isInterrupted()) {
+            LockSupport.park();
         }
     }
 

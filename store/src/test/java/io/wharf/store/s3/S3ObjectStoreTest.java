@@ -217,6 +217,55 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void probesAgainAfterARacingWriteWithUnknownOutcome() {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        try (S3ObjectStore failingStore = createInterceptedStore(new ExecutionInterceptor() {
+            @Override
+            public SdkHttpResponse modifyHttpResponse(
+                    Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+                return context.httpResponse().statusCode() == ConditionalWriter.PRECONDITION_FAILED
+                                && !hasFailed.getAndSet(true)
+                        ? context.httpResponse().toBuilder().statusCode(503).build()
+                        : context.httpResponse();
+            }
+        })) {
+            BucketProbe.verifyStore(failingStore, "bucket");
+        }
+        assertThat(hasFailed).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET \\S*list-type", "POST \\S*uploads"})
+    void repeatsRequestWhoseXmlResponseIsTruncated(String requestPattern, @TempDir Path directory) throws IOException {
+        Path sourceFile = Files.write(directory.resolve("source"), new byte[(int) FileUploader.MIN_PART_BYTES + 1]);
+        // The key makes the body longer than the headers, so that the response ends within it.
+        String key = "xml" + "/a-directory-name".repeat(50);
+        try (FaultyProxy proxy =
+                        new FaultyProxy(config.endpoint(), new Fault(requestPattern, 1, 1000, Action.DISCONNECT));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            proxiedStore.putFile(key, sourceFile);
+            assertThat(proxiedStore.listAllObjects("xml/")).hasSize(1);
+            assertThat(proxy.getMatchCount()).isGreaterThan(1);
+        }
+    }
+
+    @Test
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void repeatsUploadWhoseConnectionStalls(@TempDir Path directory) throws IOException {
+        ByteString content = createRandomContent(12 << 20);
+        Path sourceFile = Files.write(directory.resolve("source"), content.toByteArray());
+        // The pattern matches the start of the body, which follows the server's "100 Continue".
+        try (FaultyProxy proxy = new FaultyProxy(
+                        config.endpoint(), new Fault("\\p{XDigit}+;chunk-signature", 1, 0, Action.STALL_REQUEST));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            proxiedStore.putFile("stalled", sourceFile);
+            assertThat(proxy.getMatchCount()).isGreaterThan(1);
+        }
+        assertThat(store.getObject("stalled").map(ObjectStore.StoredObject::content))
+                .contains(content);
+    }
+
+    @Test
     void uploadClosesSourceFile(@TempDir Path directory) throws IOException {
         Path sourceFile = Files.write(directory.resolve("source"), CONTENT.toByteArray());
         UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
