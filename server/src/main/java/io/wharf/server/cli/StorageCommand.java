@@ -32,6 +32,12 @@ final class StorageCommand implements Callable<Integer> {
                     "Vote with only one peer, on your word that this disk has lost no write. For when two nodes failed together and one is gone.")
     private boolean trustDisk;
 
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "If this disk and a peer's are both empty or old, copy from the third node alone. Writes that it had missed are lost.")
+    private boolean acceptDataLoss;
+
     @Override
     public Integer call() throws IOException {
         StorageProcess process =
@@ -40,7 +46,7 @@ final class StorageCommand implements Callable<Integer> {
             process.formatDirectory();
         } else {
             HeapPreallocator.startPreallocation();
-            process.runNode(options.createRuntime(), trustDisk);
+            process.runNode(options.createRuntime(), trustDisk, acceptDataLoss);
         }
         return 0;
     }

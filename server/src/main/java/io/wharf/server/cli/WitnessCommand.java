@@ -26,7 +26,7 @@ final class WitnessCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         StorageProcess.createWitness(options.readConfiguration(), index, options.directory)
-                .runNode(options.createRuntime(), false);
+                .runNode(options.createRuntime(), false, false);
         return 0;
     }
 }

@@ -28,7 +28,11 @@ public final class MonitoringServer implements AutoCloseable {
 
     private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
-    MonitoringServer(InetSocketAddress address, PrometheusMeterRegistry registry, Supplier<NodeState> stateSupplier)
+    MonitoringServer(
+            InetSocketAddress address,
+            PrometheusMeterRegistry registry,
+            Supplier<NodeState> stateSupplier,
+            Supplier<String> causeSupplier)
             throws IOException {
         List.of(gcMetrics, new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics())
                 .forEach(metrics -> metrics.bindTo(registry));
@@ -37,11 +41,13 @@ public final class MonitoringServer implements AutoCloseable {
                 task -> Thread.ofPlatform().name("monitoring").daemon().start(task));
         server.createContext("/health", exchange -> {
             NodeState state = stateSupplier.get();
+            String cause = causeSupplier.get();
             exchange.getResponseHeaders().set(STATE_HEADER, state.name());
             sendText(
                     exchange,
                     state == NodeState.UP ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
-                    state + "\n" + (state == NodeState.UP ? "" : state.describeProblem("This node") + "\n"));
+                    state + "\n" + (state == NodeState.UP ? "" : state.describeProblem("This node") + "\n")
+                            + (cause.isEmpty() ? "" : "Cause: " + cause + ".\n"));
         });
         server.createContext("/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, registry.scrape()));
         server.start();

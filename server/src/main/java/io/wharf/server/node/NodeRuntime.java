@@ -24,6 +24,7 @@ public final class NodeRuntime {
     private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
     private final @Nullable MonitoringServer monitoringServer;
     private volatile Supplier<NodeState> stateSupplier = () -> NodeState.STARTING;
+    private volatile Supplier<String> causeSupplier = () -> "";
 
     /** Locks {@code directory}, and serves monitoring unless {@code monitoringAddress} is null. */
     public NodeRuntime(Path directory, @Nullable InetSocketAddress monitoringAddress) throws IOException {
@@ -36,7 +37,8 @@ public final class NodeRuntime {
         Metrics.addRegistry(registry);
         monitoringServer = monitoringAddress == null
                 ? null
-                : addService(new MonitoringServer(monitoringAddress, registry, () -> stateSupplier.get()));
+                : addService(new MonitoringServer(
+                        monitoringAddress, registry, () -> stateSupplier.get(), () -> causeSupplier.get()));
     }
 
     /** Has no effect if the node serves no HTTP. */
@@ -53,6 +55,11 @@ public final class NodeRuntime {
 
     MeterRegistry getMeterRegistry() {
         return Metrics.globalRegistry;
+    }
+
+    /** {@code newCauseSupplier} returns why the node is not up, or an empty string. */
+    void setCauseSupplier(Supplier<String> newCauseSupplier) {
+        causeSupplier = newCauseSupplier;
     }
 
     /** Ends the state {@link NodeState#STARTING}. */

@@ -42,10 +42,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
     }
 
     /** Returns when the node has been closed, or throws the failure that stopped it. */
-    public void runNode(NodeRuntime runtime, boolean trustDisk) throws IOException {
+    public void runNode(NodeRuntime runtime, boolean trustDisk, boolean acceptDataLoss) throws IOException {
         RpcTransport transport = runtime.addService(StoreConnection.createTransport(configuration));
-        StorageNode node =
-                runtime.addService(StorageNode.startNode(createNodeConfig().withTrustDisk(trustDisk), transport));
+        StorageNode node = runtime.addService(
+                StorageNode.startNode(createNodeConfig().withOverrides(trustDisk, acceptDataLoss), transport));
         Gauge.builder("wharf.storage.usable.bytes", () -> node.getStatus().usableBytes())
                 .register(runtime.getMeterRegistry());
         Gauge.builder(
@@ -55,6 +55,7 @@ public record StorageProcess(Configuration configuration, int index, Path direct
         FunctionCounter.builder("wharf.storage.requests", node, source ->
                         (double) source.getStatus().getCounter("client_requests"))
                 .register(runtime.getMeterRegistry());
+        runtime.setCauseSupplier(() -> node.getStatus().recoveryCause());
         runtime.markStarted(() -> NodeState.convertStorageState(node.getStatus().state()));
         node.awaitTermination();
     }

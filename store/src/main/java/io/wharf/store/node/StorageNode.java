@@ -141,7 +141,8 @@ public final class StorageNode implements AutoCloseable {
             LOG.error("discarding the records in {} and rejoining: {}", config.directory(), e.getMessage());
             directory.discardRecords();
         }
-        return new NodeRuntime(config, directory, environment);
+        // The operator did not know of this damage when choosing the overrides.
+        return new NodeRuntime(config.withOverrides(false, false), directory, environment);
     }
 
     /** Returns the number of lost values. */

@@ -45,11 +45,17 @@ public record StorageNodeConfig(
 
     /** Lets the node vote with only one peer, on the operator's word that its disk has lost no write. */
     public StorageNodeConfig withTrustDisk(boolean trustDisk) {
+        return withOverrides(trustDisk, taskSettings.acceptDataLoss());
+    }
+
+    /** Sets the operator's overrides for one start, which {@link Settings} describes. */
+    public StorageNodeConfig withOverrides(boolean trustDisk, boolean acceptDataLoss) {
         Settings settings = new Settings(
                 taskSettings.exclusionTimeout(),
                 taskSettings.repairInterval(),
                 taskSettings.purgeInterval(),
-                trustDisk);
+                trustDisk,
+                acceptDataLoss);
         return new StorageNodeConfig(directory, nodeIndex, nodeAddresses, reservedBytes, scrubInterval, settings);
     }
 

@@ -26,6 +26,7 @@ public final class BlobUpload {
 
     private int sealedCount;
     private int fullCount;
+    private int unreachableCount;
 
     private BlobUpload(ShardClient shard, RetryTimer timer) {
         this.shard = shard;
@@ -43,7 +44,7 @@ public final class BlobUpload {
             if (upload.sendChunks(group, blob, source)) {
                 return;
             }
-            if (upload.fullCount >= 2) {
+            if (upload.fullCount > 0 && upload.fullCount + upload.unreachableCount >= 2) {
                 throw new StoreFullException(blob.getKey().toStringUtf8());
             }
             if (!router.getShard(blob.getKey()).getNodes().equals(shard.getNodes())) {
@@ -112,6 +113,7 @@ public final class BlobUpload {
         } else if (pendingChunkCounts.remove(response.node()) != null) {
             sealedCount += response.isOk() ? 1 : 0;
             fullCount += response.reply().getCode() == Reply.Code.NO_SPACE ? 1 : 0;
+            unreachableCount += response.reply().getCode() == Reply.Code.UNREACHABLE ? 1 : 0;
         }
         return true;
     }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,11 @@ public final class Proposer {
             ShardClient shard = shardResolver.apply(key);
             Promise promise = attempts.isEmpty() ? takeReservation(shard, key, write) : null;
             if (promise == null) {
-                promise = prepareKey(shard, key, write.value(), write.blobUpload(), timer);
+                // After an attempt, only a promise can show whether the write took effect.
+                boolean checksSpace = attempts.isEmpty()
+                        && !write.value().getDeleted()
+                        && write.condition().test(KeyRecord.getDefaultInstance());
+                promise = prepareKey(shard, key, write.value(), checksSpace, write.blobUpload(), timer);
             }
             if (promise == null) {
                 continue;
@@ -160,7 +165,7 @@ public final class Proposer {
     }
 
     private @Nullable Chosen trySettleKey(ShardClient shard, ByteString key, RetryTimer timer) {
-        Promise promise = prepareKey(shard, key, Value.getDefaultInstance(), () -> {}, timer);
+        Promise promise = prepareKey(shard, key, Value.getDefaultInstance(), false, () -> {}, timer);
         return promise == null ? null : acceptCurrentValue(shard, promise, timer);
     }
 
@@ -176,7 +181,12 @@ public final class Proposer {
     }
 
     private @Nullable Promise prepareKey(
-            ShardClient shard, ByteString key, Value newValue, Runnable blobUpload, RetryTimer timer) {
+            ShardClient shard,
+            ByteString key,
+            Value newValue,
+            boolean checksSpace,
+            Runnable blobUpload,
+            RetryTimer timer) {
         Ballot ballot = Ballot.newBuilder()
                 .setEpoch(shard.getEpoch())
                 .setCounter(ballotCounter.incrementAndGet())
@@ -184,12 +194,17 @@ public final class Proposer {
                 .build();
         Prepare.Builder prepare =
                 Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(newValue.getBlobId());
+        if (checksSpace) {
+            prepare.setNewSizeBytes(newValue.getSizeBytes());
+        }
         // Trimming a log would otherwise read each entry from disk, on the thread that writes the new ones.
         Round round =
                 runVote(shard, shard.createRequest().setPrepare(prepare).setOmitContent(newValue.getDeleted()), timer);
         if (!round.hasQuorum()) {
             if (round.countReplies(Reply.Code.NO_BLOB) > 0) {
                 blobUpload.run();
+            } else if (lacksSpace(round)) {
+                throw new StoreFullException(key.toStringUtf8());
             }
             return null;
         }
@@ -201,6 +216,16 @@ public final class Proposer {
                 second.getStatus().getState().getPurgedEpoch());
         return new Promise(
                 ballot, highest.reply().getRecords(0), highest.node(), haveSameBallot(first, second), purgedEpoch);
+    }
+
+    /** Returns whether full replicas have prevented a quorum, which another ballot or map would not change. */
+    private static boolean lacksSpace(Round round) {
+        long fullCount = round.countReplies(Reply.Code.NO_SPACE);
+        return fullCount >= 2
+                || (fullCount == 1
+                        && round.countReplies(Reply.Code.OK) == 1
+                        && Stream.of(Reply.Code.OLD_BALLOT, Reply.Code.OLD_EPOCH, Reply.Code.OTHER_VERSION)
+                                .allMatch(code -> round.countReplies(code) == 0));
     }
 
     private @Nullable Chosen acceptCurrentValue(ShardClient shard, Promise promise, RetryTimer timer) {

@@ -10,6 +10,7 @@ import io.wharf.store.protocol.ShardClient.Round;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Makes the result of a quorum known to a third party, so that any two replicas either hold it or can detect that one of
@@ -19,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 final class QuorumConfirmation {
     /** The third replica usually replies within this time, which saves the witnesses a sync. */
     private static final long ATTESTATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int MAX_TIMEOUT_EXPONENT = 7;
 
     private final ShardRouter router;
     private final PendingRound pending;
@@ -34,7 +38,8 @@ final class QuorumConfirmation {
         this.round = round;
     }
 
-    boolean awaitConfirmation(long deadlineNanos) {
+    /** {@code timeoutExponent} is how often the timeout for the witnesses is doubled once the third replica has voted. */
+    boolean awaitConfirmation(long deadlineNanos, IntSupplier timeoutExponent) {
         int witnessCount = pending.shard().getShard().getWitnessCount();
         if (witnessCount == 0
                 || round.quorum().stream().allMatch(QuorumConfirmation::isComplete)
@@ -50,13 +55,9 @@ final class QuorumConfirmation {
             }
         }
         sendAttestations();
-        // After a refusal the next round succeeds sooner than a paused replica replies.
+
         while (witnessReplyCount < witnessCount || (refusalCount == 0 && !hasThirdResponse())) {
-            Response response = pending.exchange()
-                    .takeResponse(
-                            refusalCount == 0
-                                    ? deadlineNanos
-                                    : router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
+            Response response = pending.exchange().takeResponse(computeDeadline(deadlineNanos, timeoutExponent));
             if (response == null) {
                 break;
             }
@@ -65,6 +66,22 @@ final class QuorumConfirmation {
             }
         }
         return false;
+    }
+
+    private long computeDeadline(long roundDeadlineNanos, IntSupplier timeoutExponent) {
+        long nowNanos = router.getEnvironment().getTimeNanos();
+        if (refusalCount > 0) {
+            // After a refusal the next round succeeds sooner than a paused replica replies.
+            return nowNanos + ATTESTATION_DELAY_NANOS;
+        }
+        if (hasThirdResponse()
+                && round.responses().stream().map(Response::reply).allMatch(ShardClient::isVote)) {
+            // Three voters need no witness in the next round. The timeout doubles, in case that the witness is only
+            // slow.
+            long timeoutNanos = WITNESS_TIMEOUT_NANOS << Math.min(timeoutExponent.getAsInt(), MAX_TIMEOUT_EXPONENT);
+            return nowNanos + Math.min(roundDeadlineNanos - nowNanos, timeoutNanos);
+        }
+        return roundDeadlineNanos;
     }
 
     private void sendAttestations() {

@@ -26,6 +26,10 @@ final class RetryTimer {
         this.deadlineNanos = environment.getTimeNanos() + timeout.toNanos();
     }
 
+    int getRetryCount() {
+        return retryCount;
+    }
+
     long getDeadlineNanos() {
         return deadlineNanos;
     }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the three replicas of one shard and forms quorums from their replies. Thread-safe. */
@@ -73,6 +75,11 @@ public final class ShardClient {
 
     public MapShard getShard() {
         return shard;
+    }
+
+    /** Returns whether the operator has declared {@code node} lost. */
+    public boolean isNodeLost(int node) {
+        return router.getLayout().listNodes(MapNode.State.LOST).contains(node);
     }
 
     /** Returns the highest epoch known to be stored by a quorum. No ballot may use a higher one. */
@@ -162,9 +169,29 @@ public final class ShardClient {
         long startNanos = environment.getTimeNanos();
         long deadlineNanos = startNanos + Math.min(ROUND_TIMEOUT_NANOS, timer.getDeadlineNanos() - startNanos);
         Round round = awaitQuorum(pending.exchange(), deadlineNanos, agreement);
-        return !round.hasQuorum() || new QuorumConfirmation(router, pending, round).awaitConfirmation(deadlineNanos)
-                ? round
-                : new Round(List.of(), round.responses());
+        // If only the third reply differs, a quorum with it or the settling of the key succeeds, however slow the
+        // witness is.
+        IntSupplier timeoutExponent =
+                () -> findConfirmedQuorum(round, (_, _) -> true).isEmpty() ? timer.getRetryCount() : 0;
+        if (!round.hasQuorum()
+                || new QuorumConfirmation(router, pending, round).awaitConfirmation(deadlineNanos, timeoutExponent)) {
+            return round;
+        }
+        return new Round(findConfirmedQuorum(round, agreement), round.responses());
+    }
+
+    /** If the replies of the round's quorum are equal, the second confirms a quorum of the first and the third replica. */
+    private static List<Response> findConfirmedQuorum(Round round, BiPredicate<Reply, Reply> agreement) {
+        Response first = round.quorum().getFirst();
+        Response second = round.quorum().getLast();
+        return round.responses().stream()
+                .filter(third -> third.node() != first.node()
+                        && third.node() != second.node()
+                        && first.reply().getRecordsList().equals(second.reply().getRecordsList())
+                        && formsQuorum(first, third, agreement))
+                .findFirst()
+                .map(third -> List.of(first, third))
+                .orElse(List.of());
     }
 
     private Round awaitQuorum(Exchange exchange, long deadlineNanos, BiPredicate<Reply, Reply> agreement) {
@@ -182,9 +209,7 @@ public final class ShardClient {
                 break;
             }
             for (Response earlier : responses) {
-                if (supportsQuorum(earlier, response)
-                        && supportsQuorum(response, earlier)
-                        && agreement.test(earlier.reply(), response.reply())) {
+                if (formsQuorum(earlier, response, agreement)) {
                     responses.add(response);
                     return new Round(List.of(earlier, response), responses);
                 }
@@ -227,6 +252,12 @@ public final class ShardClient {
                         && pair.stream().noneMatch(partner -> Records.excludesNode(status.getState(), partner.node())));
     }
 
+    private static boolean formsQuorum(Response first, Response second, BiPredicate<Reply, Reply> agreement) {
+        return supportsQuorum(first, second)
+                && supportsQuorum(second, first)
+                && agreement.test(first.reply(), second.reply());
+    }
+
     private static boolean supportsQuorum(Response voter, Response partner) {
         return voter.isOk() && !Records.excludesNode(voter.reply().getStatus().getState(), partner.node());
     }
@@ -238,7 +269,7 @@ public final class ShardClient {
                         voter.isOk() && responses.stream().anyMatch(partner -> !supportsQuorum(voter, partner)));
     }
 
-    private static boolean isVote(Reply reply) {
+    static boolean isVote(Reply reply) {
         return switch (reply.getCode()) {
             case OK -> reply.getRecordsList().stream().noneMatch(KeyRecord::getValueLost);
             case OLD_BALLOT, OLD_EPOCH, OTHER_VERSION -> true;

@@ -15,10 +15,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -150,6 +152,11 @@ public final class ShardRouter {
                 .flatMap(node ->
                         environment.findConfiguredAddress(node.getIndex()).map(node.getAddress()::equals).stream())
                 .toList();
+        if (matches.contains(true)) {
+            for (int index = 0; index < map.getWitnessAddressesCount(); index++) {
+                environment.registerNode(Witnesses.getNodeIndex(index), map.getWitnessAddresses(index));
+            }
+        }
         for (MapNode node : nodes) {
             if (matches.isEmpty() || matches.contains(true)) {
                 environment.registerNode(node.getIndex(), node.getAddress());
@@ -161,6 +168,18 @@ public final class ShardRouter {
                         node.getAddress());
             }
         }
+    }
+
+    /** Stores the addresses of this process's configuration in {@code map}, from which other processes learn those that they lack. */
+    public void copyConfiguredAddresses(ShardMap.Builder map) {
+        map.getNodesBuilderList()
+                .forEach(node ->
+                        environment.findConfiguredAddress(node.getIndex()).ifPresent(node::setAddress));
+        map.clearWitnessAddresses();
+        IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> environment.findConfiguredAddress(Witnesses.getNodeIndex(index)))
+                .takeWhile(Optional::isPresent)
+                .forEach(address -> map.addWitnessAddresses(address.orElseThrow()));
     }
 
     /** Sends the current map to {@code nodes}, without waiting. */

@@ -4,6 +4,7 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapNode.State;
 import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.ShardMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,20 +96,15 @@ public final class StoreMembership {
             Map<Integer, MapNode> nodes = new TreeMap<>();
             layout.getMap().getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
             nodes.put(index, node);
-            if (layout.findNode(index).isEmpty()) {
-                nodes.replaceAll((otherIndex, other) -> other.toBuilder()
-                        .setAddress(router.getEnvironment()
-                                .findConfiguredAddress(otherIndex)
-                                .orElse(other.getAddress()))
-                        .build());
-            }
-
-            if (register.tryWriteMap(layout.getMap().toBuilder()
+            ShardMap.Builder map = layout.getMap().toBuilder()
                     .setClusterId(layout.getOrDrawClusterId(router.getEnvironment()))
                     .setVersion(layout.getVersion() + 1)
                     .clearNodes()
-                    .addAllNodes(nodes.values())
-                    .build())) {
+                    .addAllNodes(nodes.values());
+            if (layout.findNode(index).isEmpty()) {
+                router.copyConfiguredAddresses(map);
+            }
+            if (register.tryWriteMap(map.build())) {
                 return;
             }
         }

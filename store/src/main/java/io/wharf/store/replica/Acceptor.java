@@ -122,6 +122,11 @@ final class Acceptor {
         if (!prepare.getBlobId().isEmpty() && !blobs.hasBlob(prepare.getBlobId())) {
             return createReply(Code.NO_BLOB);
         }
+        if (prepare.hasNewSizeBytes()
+                && !Records.isLive(current)
+                && !hasSpaceFor(prepare.getKey(), prepare.getNewSizeBytes())) {
+            return createReply(Code.NO_SPACE);
+        }
         promiseBallot(current, prepare.getBallot());
         raiseBlobBallot(prepare.getBlobId(), prepare.getBallot());
         return createReply(Code.OK).addRecords(current);
@@ -134,12 +139,15 @@ final class Acceptor {
         if (rejection != null) {
             return rejection;
         }
-        if (!hasSpaceFor(current, record)) {
+        // A key cannot be read until a write that one replica has accepted is finished.
+        boolean finishesWrite = !record.getValue().getWriteId().equals(record.getBallot());
+        if (!finishesWrite && !hasSpaceFor(current, record)) {
             return createReply(Code.NO_SPACE);
         }
         replaceRecord(current, record);
         Reply.Builder reply = createReply(Code.OK);
-        if (!accept.getNextKey().isEmpty()) {
+        // On a full disk, the next write must prepare, so that it is refused before any replica accepts it.
+        if (!accept.getNextKey().isEmpty() && rows.hasSpace()) {
             KeyRecord next = table.getRecord(accept.getNextKey());
             if (!next.hasBallot() && checkBallot(record.getBallot(), next) == null) {
                 promiseBallot(next, record.getBallot());
@@ -186,13 +194,13 @@ final class Acceptor {
     private boolean hasSpaceFor(KeyRecord current, KeyRecord record) {
         return !Records.isLive(record)
                 || record.getValue().equals(current.getValue())
-                || rows.hasSpace()
-                || (mayUseReserve(record) && rows.hasReservedSpace());
+                || hasSpaceFor(record.getKey(), record.getValue().getSizeBytes());
     }
 
     /** Leases, fences and the collector's records must be writable, or a full store could never be emptied. */
-    private static boolean mayUseReserve(KeyRecord record) {
-        return !LogKeys.isLogKey(record.getKey()) || record.getValue().getSizeBytes() <= MAX_RESERVED_LOG_ENTRY_BYTES;
+    private boolean hasSpaceFor(ByteString key, long sizeBytes) {
+        boolean mayUseReserve = !LogKeys.isLogKey(key) || sizeBytes <= MAX_RESERVED_LOG_ENTRY_BYTES;
+        return rows.hasSpace() || (mayUseReserve && rows.hasReservedSpace());
     }
 
     /** Removes each record that is still at the given ballot. */

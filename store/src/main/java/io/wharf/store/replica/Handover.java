@@ -4,9 +4,10 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardClient;
-import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Shards;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ final class Handover {
         ShardState state = ShardState.newBuilder()
                 .setEpoch(self.getState().getEpoch())
                 .setDamaged(true)
+                .setUnidentified(true)
                 .build();
         if (shard.getShard().hasDeparting()) {
             // In this version of the shard the source accepts no write, so one pass yields an exact copy.
@@ -61,7 +63,15 @@ final class Handover {
             state = source.getState();
         }
         // Once both have this version, a predecessor that is unaware of it finds no partner for a quorum.
-        if (Peer.pollReplicas(shard).size() < ShardLayout.REPLICA_COUNT - 1) {
+        // Witnesses refuse such a pair too, so with them a replica that has its predecessor's state need not wait.
+        boolean mayPair = shard.getShard().hasDeparting()
+                && WitnessView.startPoll(shard).get().allowsPairing();
+        Set<Integer> awaitedNodes = new HashSet<>(shard.getNodes());
+        awaitedNodes.remove(nodeIndex);
+        awaitedNodes.removeAll(Peer.pollReplicas(shard).keySet());
+        // A lost member is the one bad disk, so the departing replica has this version for good.
+        awaitedNodes.removeIf(node -> shard.getShard().hasDeparting() && shard.isNodeLost(node));
+        if (awaitedNodes.size() > (mayPair ? 1 : 0)) {
             throw new StoreUnavailableException("the handover needs an answer from both other replicas", null);
         }
         self.callInGeneration(shard.createRequest().setFinishHandover(state));

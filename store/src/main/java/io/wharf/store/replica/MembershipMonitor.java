@@ -6,11 +6,13 @@ import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
+import io.wharf.store.protocol.ShardRouter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,21 +30,30 @@ final class MembershipMonitor {
     private final int nodeIndex;
     private final Duration exclusionTimeout;
     private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
+    private final BooleanSupplier acceptsDataLoss;
     private boolean trustDisk;
 
     MembershipMonitor(
             ShardClient shard,
-            Proposer proposer,
+            ShardRouter router,
             Replica replica,
             int nodeIndex,
             Duration exclusionTimeout,
-            boolean trustDisk) {
+            boolean trustDisk,
+            BooleanSupplier acceptsDataLoss) {
         this.shard = shard;
-        this.proposer = proposer;
+        // The reads of an exclusion need the local vote, and their timeout would delay the rejoin that restores it.
+        this.proposer = new Proposer(router, _ -> {
+            if (!replica.getStatus().getVoting()) {
+                throw new StoreUnavailableException("a fence has stopped the local votes during an exclusion", null);
+            }
+            return shard;
+        });
         this.replica = replica;
         this.nodeIndex = nodeIndex;
         this.exclusionTimeout = exclusionTimeout;
         this.trustDisk = trustDisk;
+        this.acceptsDataLoss = acceptsDataLoss;
     }
 
     void checkMembership() {
@@ -57,7 +68,7 @@ final class MembershipMonitor {
         trustDisk &= !self.status().getVoting();
         WitnessView witnesses = witnessPoll.get();
         if (needsRejoin(self, peers, witnesses)) {
-            new Rejoin(self, peers, witnesses).rejoinShard(trustDisk);
+            new Rejoin(self, peers, witnesses).rejoinShard(trustDisk, acceptsDataLoss.getAsBoolean());
         } else if (peers.size() == 1) {
             Peer partner = peers.getFirst();
             int thirdNode = self.getThirdNode(partner);

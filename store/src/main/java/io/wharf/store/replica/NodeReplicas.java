@@ -304,11 +304,12 @@ public final class NodeReplicas {
                 && Shards.findReplica(predecessor.getShard(), nodeIndex).equals(Shards.findReplica(shard, nodeIndex))) {
             replica.inheritState(predecessor, nodeIndex);
         } else {
-            // Records that remain from an earlier replica on this node count as those of an old disk.
+            // Records that remain from an earlier replica on this node count as those of an old disk, which may
+            // have been another cluster's.
             replica.getAcceptor()
                     .setState(ShardState.newBuilder()
                             .setDamaged(true)
-                            .setUnidentified(isUnidentified)
+                            .setUnidentified(true)
                             .setAwaitsHandover(Shards.isMoveTarget(shard, nodeIndex)));
         }
         return replica;

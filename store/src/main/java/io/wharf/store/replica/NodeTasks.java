@@ -42,6 +42,7 @@ public final class NodeTasks {
     private volatile long confirmedMapVersion;
 
     private volatile boolean diskVerified;
+    private volatile boolean acceptsDataLoss;
 
     /**
      * {@code seedNodes} are the configured storage nodes and witnesses. {@code threadStarter} runs a named task on a thread
@@ -58,6 +59,7 @@ public final class NodeTasks {
         this.replicas = replicas;
         this.nodeIndex = replicas.getNodeIndex();
         this.settings = settings;
+        this.acceptsDataLoss = settings.acceptDataLoss();
         this.runner = new TaskRunner(environment, threadStarter);
         this.witnessCount =
                 (int) seedNodes.stream().filter(Witnesses::isWitness).count();
@@ -136,6 +138,9 @@ public final class NodeTasks {
     }
 
     private void followMap() {
+        if (acceptsDataLoss && isUp()) {
+            acceptsDataLoss = false;
+        }
         startReplicaTasks(false);
         if (router.getLayout().getVersion() > replicas.getAssignment().getMapVersion()) {
             router.sendMap(List.of(nodeIndex));
@@ -150,7 +155,8 @@ public final class NodeTasks {
         }
         for (Replica replica : assignment.replicas().values()) {
             if (!startedReplicas.contains(replica)) {
-                new ReplicaTasks(runner, router, replica, replicas).startTasks(settings, trustDisk);
+                new ReplicaTasks(runner, router, replica, replicas)
+                        .startTasks(settings, trustDisk, () -> acceptsDataLoss);
             }
         }
         startedReplicas = Set.copyOf(assignment.replicas().values());

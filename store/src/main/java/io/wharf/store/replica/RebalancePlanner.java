@@ -55,6 +55,9 @@ public final class RebalancePlanner {
         }
         planner.removeEmptyNodes(map);
         planner.establishClusterId(map);
+        if (map.getWitnessAddressesCount() < witnessCount) {
+            router.copyConfiguredAddresses(map);
+        }
         return map.build().equals(layout.getMap())
                 ? Optional.empty()
                 : Optional.of(map.setVersion(planner.nextVersion)

@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
@@ -36,7 +37,7 @@ final class Rejoin {
     }
 
     /** Throws {@link StoreUnavailableException} with the reason if a rejoin is not safe or not possible now. */
-    void rejoinShard(boolean trustDisk) {
+    void rejoinShard(boolean trustDisk, boolean acceptDataLoss) {
         Optional<Peer> completePeer =
                 sources.stream().filter(this::isCompleteSource).findFirst();
         if (completePeer.isPresent()) {
@@ -45,11 +46,17 @@ final class Rejoin {
                     .setExcludedNode(completePeer.get().getState().getExcludedNode()));
             witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsExclusion);
             catchUpAndVote(true);
+        } else if (acceptDataLoss
+                && sources.size() == 2
+                && isDamaged(self)
+                && sources.stream().filter(this::isDamaged).count() == 1) {
+            rebuildFromIntactPeer();
         } else if (sources.size() == 2) {
+            checkPairIsSynchronised();
             copyWhileExcluded();
             fenceReplicas(Fence.newBuilder());
             catchUpAndVote(false);
-        } else if (sources.size() == 1 && trustDisk) {
+        } else if (sources.size() == 1 && (trustDisk || needsLostNode())) {
             voteOnTrustedDisk();
         } else if (sources.size() == 1 && witnesses.allowsPairing()) {
             pairWithPeer();
@@ -63,11 +70,35 @@ final class Rejoin {
         }
     }
 
+    /** A lost node never answers. It counts as the one bad disk, so the local one is current. */
+    private boolean needsLostNode() {
+        return shard.isNodeLost(self.getThirdNode(sources.getFirst()))
+                && !(witnesses.allowsPairing() && !witnesses.isStale(self) && !witnesses.isStale(sources.getFirst()))
+                && !lacksVotes();
+    }
+
+    /** The fence would stop the votes of a paired replica until it has rejoined, and with them the shard. That replica cannot rejoin beside a damaged one, which therefore does not wait. */
+    private void checkPairIsSynchronised() {
+        if (!isDamaged(self)
+                && sources.stream()
+                        .allMatch(source ->
+                                source.status().getVoting() && Records.excludesNode(source.getState(), self.node()))
+                && sources.stream().anyMatch(source -> !source.status().getVerified())) {
+            throw new StoreUnavailableException(
+                    "the other two replicas are still synchronising after their pairing", null);
+        }
+    }
+
     /** A peer that is itself recovering may have an old disk, so its claim counts only if the local disk repeats it. */
     private boolean isCompleteSource(Peer peer) {
         int excludedNode = peer.getState().getExcludedNode();
         return isComplete(peer)
                 && excludedNode != self.node()
+                // On a trusted disk, the excluded replica votes again without the peer's knowledge.
+                && sources.stream()
+                        .noneMatch(other -> other.node() == excludedNode
+                                && other.getState().getVersion().getJoinEpoch()
+                                        > peer.getState().getSyncedEpoch())
                 && (peer.status().getVoting()
                         || (isComplete(self) && Records.excludesNode(self.getState(), excludedNode)));
     }
@@ -84,14 +115,18 @@ final class Rejoin {
     private void copyWhileExcluded() {
         checkDisks();
         for (Peer source : sources) {
-            if (source.status().getVoting()
-                    && isComplete(source)
-                    && Records.excludesNode(source.getState(), self.node())) {
+            if (isCompleteWithoutSelf(source)) {
                 self = self.applyFence(Fence.newBuilder().setStopVoting(true));
                 RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.SKIP);
                 return;
             }
         }
+    }
+
+    private boolean isCompleteWithoutSelf(Peer source) {
+        return source.status().getVoting()
+                && isComplete(source)
+                && Records.excludesNode(source.getState(), self.node());
     }
 
     private void fenceReplicas(Fence.Builder fence) {
@@ -105,13 +140,16 @@ final class Rejoin {
 
     private void checkDisks() {
         for (Peer source : sources) {
-            if (isOutdated(source)) {
-                throw new StoreUnavailableException(
-                        "node " + source.node() + " has an old disk and must catch up first", null);
-            }
+
             if (isDamaged(self) && isDamaged(source)) {
                 throw new StoreUnavailableException(
-                        "the disks of nodes " + self.node() + " and " + source.node() + " are both empty or old", null);
+                        "the disks of nodes " + self.node() + " and " + source.node()
+                                + " are both empty or old; restore one, or start one with --accept-data-loss",
+                        null);
+            }
+            if (isOutdated(source)) {
+                throw new StoreUnavailableException(
+                        "node " + source.node() + " has an empty or old disk and must catch up first", null);
             }
         }
     }
@@ -127,12 +165,29 @@ final class Rejoin {
             throw new StoreUnavailableException(
                     "node " + thirdNode + " does not answer, but node " + peer.node() + " still reaches it", null);
         }
-        checkPair(witnesses);
-        copyWhileExcluded();
+        // A copy from a peer that has been complete since the local replica was excluded replaces all votes that the
+        // disk lost.
+        boolean isRefilled = lacksVotes() && peer.status().getVerified() && isCompleteWithoutSelf(peer);
+        if (isRefilled) {
+            checkDisks();
+            self = self.applyFence(Fence.newBuilder().setStopVoting(true));
+            copyFromSources();
+        } else {
+            checkPair(witnesses);
+            copyWhileExcluded();
+        }
         fenceReplicas(Fence.newBuilder().setExcludedNode(thirdNode).setPairing(true));
         // The record ends the attestation of the third replica's votes, so only this second check is conclusive.
-        checkPair(witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsPairing));
-        self.callIfUnchanged(shard.createRequest().setStartVoting(createVotingState()));
+        WitnessView recorded = witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsPairing);
+        ShardState.Builder state = createVotingState();
+        if (!isRefilled) {
+            checkPair(recorded);
+        } else if (recorded.isStale(peer)) {
+            throw new StoreUnavailableException("node " + peer.node() + " was excluded during the copy from it", null);
+        } else {
+            addPurgeEpochs(state);
+        }
+        self.callIfUnchanged(shard.createRequest().setStartVoting(state));
         LOG.warn(
                 "shard {} votes with node {} and without node {} in epoch {}",
                 shard.getShard().getFirstSlot(),
@@ -163,8 +218,24 @@ final class Rejoin {
         }
     }
 
+    /** The other damaged replica then rejoins as usual. */
+    private void rebuildFromIntactPeer() {
+        Peer damagedPeer = sources.stream().filter(this::isDamaged).findFirst().orElseThrow();
+        self = self.applyFence(
+                Fence.newBuilder().setEpoch(damagedPeer.getState().getEpoch()).setStopVoting(true));
+        sources = sources.stream()
+                .filter(source -> source.node() != damagedPeer.node())
+                .toList();
+        fenceReplicas(Fence.newBuilder());
+        catchUpAndVote(false);
+        LOG.warn(
+                "shard {} was rebuilt from node {} alone; writes that this node had missed are lost",
+                shard.getShard().getFirstSlot(),
+                sources.getFirst().node());
+    }
+
     private void voteOnTrustedDisk() {
-        if (isDamaged(self) || !witnesses.holdsAttestedVotes(self)) {
+        if (lacksVotes()) {
             throw new StoreUnavailableException(
                     "--trust-disk does not apply to an empty, partly copied or provably old disk", null);
         }
@@ -178,7 +249,9 @@ final class Rejoin {
                 shard.getShard().getFirstSlot());
     }
 
-    private void catchUpAndVote(boolean isComplete) {
+    /** Returns false if a lost value was skipped. */
+    @CanIgnoreReturnValue
+    private boolean copyFromSources() {
         long purgedEpoch = getMaxEpoch(ShardState::getPurgedEpoch);
         if (isOutdated(self)) {
             // The disk may hold values whose tombstones are purged, so it keeps only what its peers confirm.
@@ -187,15 +260,27 @@ final class Rejoin {
         }
         // A source that has lost a value has the shard's one bad disk, unless the local disk is known to be bad too.
         // Otherwise the local votes are intact, and the repair of that value may need them.
-        boolean lacksVotes = isDamaged(self) || !witnesses.holdsAttestedVotes(self);
-        boolean isSynced = RecordCopy.copyHigherRecords(
-                self, sources, lacksVotes ? RecordCopy.LostValues.COPY : RecordCopy.LostValues.SKIP);
-        self.callInGeneration(shard.createRequest()
-                .setStartVoting(createVotingState()
-                        .setComplete(isComplete && isSynced)
-                        .setSyncedEpoch(isSynced ? fenceEpoch : self.getState().getSyncedEpoch())
-                        .setPurgePreparedEpoch(getMaxEpoch(ShardState::getPurgePreparedEpoch))
-                        .setPurgedEpoch(purgedEpoch)));
+        return RecordCopy.copyHigherRecords(
+                self, sources, lacksVotes() ? RecordCopy.LostValues.COPY : RecordCopy.LostValues.SKIP);
+    }
+
+    /** Returns whether the local disk is empty or provably old. */
+    private boolean lacksVotes() {
+        return isDamaged(self) || !witnesses.holdsAttestedVotes(self);
+    }
+
+    private void addPurgeEpochs(ShardState.Builder state) {
+        state.setPurgePreparedEpoch(getMaxEpoch(ShardState::getPurgePreparedEpoch))
+                .setPurgedEpoch(getMaxEpoch(ShardState::getPurgedEpoch));
+    }
+
+    private void catchUpAndVote(boolean isComplete) {
+        boolean isSynced = copyFromSources();
+        ShardState.Builder state = createVotingState()
+                .setComplete(isComplete && isSynced)
+                .setSyncedEpoch(isSynced ? fenceEpoch : self.getState().getSyncedEpoch());
+        addPurgeEpochs(state);
+        self.callInGeneration(shard.createRequest().setStartVoting(state));
         LOG.info(
                 "shard {} caught up from {} peers and votes in epoch {}",
                 shard.getShard().getFirstSlot(),
@@ -209,7 +294,7 @@ final class Rejoin {
                 .setPairingEpoch(getMaxEpoch(ShardState::getPairingEpoch));
     }
 
-    /** Returns whether the replica's disk predates the cluster id, or a purge for which all three replicas were prepared. */
+    /** Returns whether the replica's records are unidentified, or predate a purge for which all three replicas were prepared. */
     private boolean isOutdated(Peer replica) {
         return replica.getState().getUnidentified()
                 || replica.getState().getPurgePreparedEpoch() < getMaxEpoch(ShardState::getPurgedEpoch);

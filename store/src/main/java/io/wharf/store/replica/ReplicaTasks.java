@@ -4,6 +4,7 @@ import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardRouter;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The background tasks of one replica, which end when its version of the shard is superseded. */
@@ -18,11 +19,20 @@ public final class ReplicaTasks {
      * @param repairInterval the pause between comparisons with the peers
      * @param purgeInterval the pause between purges; a tombstone lives for one to two of them
      * @param trustDisk whether to vote after this start although only one peer answers
+     * @param acceptDataLoss whether, until the node is up, an empty or old disk is rebuilt from one peer if the other is empty or old too
      */
     public record Settings(
-            Duration exclusionTimeout, Duration repairInterval, Duration purgeInterval, boolean trustDisk) {
+            Duration exclusionTimeout,
+            Duration repairInterval,
+            Duration purgeInterval,
+            boolean trustDisk,
+            boolean acceptDataLoss) {
         public static final Settings DEFAULT =
                 new Settings(Duration.ofSeconds(3), Duration.ofSeconds(5), Duration.ofSeconds(30), false);
+
+        public Settings(Duration exclusionTimeout, Duration repairInterval, Duration purgeInterval, boolean trustDisk) {
+            this(exclusionTimeout, repairInterval, purgeInterval, trustDisk, false);
+        }
     }
 
     private final TaskRunner runner;
@@ -40,7 +50,7 @@ public final class ReplicaTasks {
     }
 
     /** Starts the tasks of the replica's role. A departing replica has none. */
-    void startTasks(Settings settings, boolean trustDisk) {
+    void startTasks(Settings settings, boolean trustDisk, BooleanSupplier acceptsDataLoss) {
         ShardClient shard = new ShardClient(router, replica.getShard(), 0);
         Handover handover = new Handover(shard, replica, nodeIndex);
         if (replica.isIncoming(nodeIndex)) {
@@ -48,8 +58,8 @@ public final class ReplicaTasks {
         } else if (!replica.isDeparting(nodeIndex)) {
             // The tasks stay with this version: a quorum of another would prove nothing about this replica.
             Proposer proposer = new Proposer(router, _ -> shard);
-            MembershipMonitor monitor =
-                    new MembershipMonitor(shard, proposer, replica, nodeIndex, settings.exclusionTimeout(), trustDisk);
+            MembershipMonitor monitor = new MembershipMonitor(
+                    shard, router, replica, nodeIndex, settings.exclusionTimeout(), trustDisk, acceptsDataLoss);
             startTask(
                     "membership",
                     () -> {

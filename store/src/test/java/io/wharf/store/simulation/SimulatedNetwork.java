@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Delivers messages with loss, duplication, long-tailed delays and one-way partitions. Hosts are storage nodes, witnesses, then clients. */
 final class SimulatedNetwork {
@@ -17,6 +18,7 @@ final class SimulatedNetwork {
     private final List<SimulatedNode> nodes;
     private final PlantedBug bug;
     private final Map<List<Integer>, Long> cutEndNanos = new HashMap<>();
+    private Predicate<Request> dropFilter = _ -> false;
     private double lossProbability;
     private double longDelayProbability;
 
@@ -33,6 +35,11 @@ final class SimulatedNetwork {
         cutEndNanos.put(List.of(sender, receiver), loop.getTimeNanos() + durationNanos);
     }
 
+    /** Loses each request that satisfies {@code filter}, also after {@link #healNetwork}. */
+    void dropRequests(Predicate<Request> filter) {
+        dropFilter = filter;
+    }
+
     void healNetwork() {
         cutEndNanos.clear();
         lossProbability = 0;
@@ -40,6 +47,9 @@ final class SimulatedNetwork {
     }
 
     void callNode(int host, int nodeIndex, Request request, Consumer<Reply> replyConsumer) {
+        if (dropFilter.test(request)) {
+            return;
+        }
         int node = Iterables.indexOf(nodes, candidate -> candidate.getNodeIndex() == nodeIndex);
         AtomicBoolean replied = new AtomicBoolean();
         Runnable delivery = () -> nodes.get(node)

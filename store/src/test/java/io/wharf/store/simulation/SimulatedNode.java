@@ -8,6 +8,7 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.CorruptRecordException;
@@ -49,6 +50,7 @@ final class SimulatedNode {
     private NodeTasks tasks;
     private DiskWatchdog watchdog;
     private long stallEndNanos;
+    private Settings settings = SETTINGS;
     private ShardMap map = ShardMap.getDefaultInstance();
 
     /** A node that is not in {@code initialLayout} begins with an empty disk. */
@@ -75,7 +77,7 @@ final class SimulatedNode {
                 process,
                 omitsLastWitness ? seedNodes.subList(0, seedNodes.size() - 1) : seedNodes,
                 replicas,
-                SETTINGS,
+                settings,
                 (_, task) -> newProcess.startThread(task));
         tasks.startTasks();
         readMap();
@@ -169,6 +171,16 @@ final class SimulatedNode {
         stallEndNanos = endNanos;
     }
 
+    /** Applies to the following starts. */
+    void trustDisk() {
+        settings = new Settings(SETTINGS.exclusionTimeout(), SETTINGS.repairInterval(), SETTINGS.purgeInterval(), true);
+    }
+
+    void emptyDisk() {
+        crashNode();
+        disk = new SimulatedDisk();
+    }
+
     void restoreLastSnapshot() {
         crashNode();
         disk = snapshots.getLast().copyDisk();
@@ -192,6 +204,10 @@ final class SimulatedNode {
 
     boolean isUp() {
         return isRunning() && tasks.isUp();
+    }
+
+    boolean excludesNode(int node) {
+        return replicas.listStates().stream().anyMatch(state -> Records.excludesNode(state, node));
     }
 
     boolean isComplete() {

@@ -22,17 +22,17 @@ class StoreSimulationTest {
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
             PlantedBug.NO_FENCE,
-            1171L,
+            631L,
             PlantedBug.NO_EXCLUSION_CHECK,
-            1986L,
+            589L,
             PlantedBug.NO_FINAL_COPY,
-            42L,
+            31L,
             PlantedBug.NO_VERSION_CHECK,
-            9L,
+            76L,
             PlantedBug.NO_ATTESTATION,
-            68L,
+            22L,
             PlantedBug.NO_EXCLUSION_RECORD,
-            5L);
+            127L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
     private static Summary runSeed(long seed, PlantedBug bug) {

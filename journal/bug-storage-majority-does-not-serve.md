@@ -1,0 +1,25 @@
+# A connected storage majority did not serve, in three cases
+
+**Found by** the project's own fault tests; a model-run tester of storage reproduced them. Nodes are A, B and C, and W is the only witness. Each history has one bad disk.
+
+## A was excluded, B is down, and A returns empty: fixed
+
+Pairing refused every empty disk. But C has been complete since the exclusion, has not restarted, and W shows that no pair has excluded it. A now copies everything from C and then pairs with it. If that pairing is interrupted just after its fence, C is no longer complete, and the two wait for B as before.
+
+**Test.** `RecoveryScenarioTest.refillsEmptyExcludedDiskFromTheOnlyRunningNode`.
+
+## A and W are down: must not serve
+
+1. B and C acknowledge a write x.
+2. Both stop, and B's disk is rolled back to before x.
+3. A, B and W start.
+
+Their disks are exactly those of a run without x, in which two nodes and all witnesses must serve. They would report x as absent. A second witness avoids the outage.
+
+## A was excluded, B and C stop, and A and B start: must not serve
+
+1. B and C are complete, and acknowledge x without W, as they must if W is cut off.
+2. Both stop, and B's disk is rolled back to before x.
+3. A and B start.
+
+A, B and W cannot tell this from a run in which B's disk is current, and serving would lose x. Attesting every write of a complete pair would show the rollback, but the pair would then stop whenever W does. That replaces one outage by another, and adds a sync to each write while a node is down.

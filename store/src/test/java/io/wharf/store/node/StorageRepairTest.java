@@ -1,0 +1,65 @@
+package io.wharf.store.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.StorageNodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The operator's repairs and changes, on real nodes. */
+class StorageRepairTest extends StorageClusterFixture {
+    @Test
+    void removesDeletedBlobsFromFullNodeThatLacksOthers() throws IOException {
+        IntStream.range(0, 12).forEach(index -> putObject("deleted-" + index, 100_000));
+        awaitBlobCount(12);
+        cluster.stopNode(0);
+        cluster.startNode(cluster.getConfig(0)
+                .withReservedBytes(8 * Files.getFileStore(directory).getUsableSpace()));
+        cluster.awaitUp(0);
+        IntStream.range(0, 12).forEach(index -> putObject("kept-" + index, 100_000));
+
+        IntStream.range(0, 12).forEach(index -> store.deleteObject("deleted-" + index));
+
+        AWAIT.untilAsserted(() -> assertThat(listFiles(0, "blobs")).isEmpty());
+        AWAIT.until(() -> cluster.getStatus(0).state() == StorageNodeStatus.State.RECOVERING);
+    }
+
+    @Test
+    void servesClientAndNodeThatWereStartedBeforeTheWitnessWasAdded() {
+        int witness = cluster.configureWitness();
+        cluster.startNode(cluster.getConfig(witness));
+        cluster.stopNode(2);
+        cluster.startNodeAndAwaitUp(2);
+        cluster.awaitUp(witness);
+
+        cluster.stopNode(1);
+
+        putLogAndBlob("after");
+        verifyObjects();
+    }
+
+    @Test
+    void rebuildsTwoEmptyDisksIfTheOperatorAcceptsDataLoss() throws IOException {
+        store.putObject("deleted", ByteString.EMPTY);
+        store.deleteObject("deleted");
+        AWAIT.until(() -> cluster.getStatus(2).getCounter("purge") > 0);
+        putLogAndBlob("before");
+        cluster.stopNode(2);
+        cluster.startNodeAndAwaitUp(2);
+        for (int node : List.of(0, 1)) {
+            cluster.stopNode(node);
+            NodeDirectory.deleteTree(getNodePath(node));
+        }
+
+        cluster.startNode(cluster.getConfig(0));
+        cluster.startNode(cluster.getConfig(1).withOverrides(false, true));
+
+        List.of(0, 1).forEach(cluster::awaitUp);
+        cluster.stopNode(2);
+        verifyObjects();
+    }
+}

@@ -1,0 +1,316 @@
+package io.wharf.store.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.MapShard;
+import io.wharf.store.protocol.MapRegister;
+import io.wharf.store.protocol.PaxosObjectStore;
+import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.ShardRouter;
+import io.wharf.store.protocol.Shards;
+import io.wharf.store.protocol.StoreMembership;
+import io.wharf.store.protocol.Witnesses;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fixed sequences of faults, after which the store must serve again, or must not. */
+class RecoveryScenarioTest {
+    private static final int CLIENT_HOST = 10;
+    private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
+    private static final ByteString CONTENT = ByteString.copyFrom(new byte[1000]);
+
+    private final EventLoop loop = new EventLoop();
+    private final Random random = new Random(0);
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final SimulatedNetwork network = new SimulatedNetwork(loop, random, nodes, PlantedBug.NONE);
+    private final FaultInjector faults = new FaultInjector(loop, random, network, nodes, List.of());
+
+    @AfterEach
+    void stopNodes() {
+        nodes.forEach(SimulatedNode::crashNode);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rebuildsVoterThatIsLostDuringAHandover(int witnessCount) {
+        startCluster(3, 4, witnessCount);
+        putKeys("before-", 40);
+        int lostNode = crashVoterDuringHandover();
+
+        runClient(router -> new StoreMembership(router).removeNode(lostNode, true));
+
+        awaitCondition(() -> getLayout(3).listNodes(MapNode.State.REMOVED).contains(lostNode));
+        assertKeyCount("before-", 40);
+    }
+
+    @Test
+    void servesWithWitnessAfterVoterFailsDuringAHandover() {
+        startCluster(3, 4, 1);
+        putKeys("before-", 40);
+
+        crashVoterDuringHandover();
+
+        assertKeyCount("before-", 40);
+        putKeys("after-", 40);
+    }
+
+    /** The lost node still runs, and pairs with the excluded replica, which has not learned of the successor. */
+    @Test
+    void letsNoSuccessorOfALostNodeVoteUntilBothOtherReplicasKnowOfIt() {
+        startCluster(4, 4, 1);
+        int survivor = getLayout(0).getShard(MapRegister.KEY).getMembers(0).getNode();
+        int successor = (survivor + 1) % 4;
+        int excludedNode = (survivor + 2) % 4;
+        int lostNode = (survivor + 3) % 4;
+        ByteString key = IntStream.range(0, 100)
+                .mapToObj(index -> ByteString.copyFromUtf8("key-" + index))
+                .filter(candidate -> Shards.findReplica(getLayout(0).getShard(candidate), successor)
+                        .isEmpty())
+                .findFirst()
+                .orElseThrow();
+        network.dropRequests(request -> request.hasAdoptMap() && Witnesses.isWitness(request.getSenderNode()));
+        cutLinks(List.of(excludedNode), List.of(survivor, lostNode));
+        advanceTime(Duration.ofSeconds(10));
+        cutLinks(List.of(lostNode), List.of(survivor, successor, CLIENT_HOST));
+        runClient(router -> new StoreMembership(router).removeNode(lostNode, true));
+        awaitCondition(() -> {
+            nodes.get(excludedNode)
+                    .stallDisk(loop.getTimeNanos() + Duration.ofMillis(100).toNanos());
+            return getLayout(successor).getShard(key).hasRebuilding();
+        });
+        faults.restartNode(excludedNode, Duration.ofSeconds(20).toNanos());
+        network.healNetwork();
+        cutLinks(List.of(excludedNode, lostNode), List.of(survivor, successor, CLIENT_HOST));
+        advanceTime(Duration.ofSeconds(40));
+
+        boolean isCreatedWithSuccessor = tryCreateKey(key.toStringUtf8());
+        network.healNetwork();
+        cutLinks(List.of(excludedNode, lostNode, CLIENT_HOST), List.of(survivor, successor));
+        boolean isCreatedWithLostNode = tryCreateKey(key.toStringUtf8());
+
+        assertThat(List.of(isCreatedWithSuccessor, isCreatedWithLostNode)).containsExactly(false, true);
+    }
+
+    @Test
+    void refillsEmptyExcludedDiskFromTheOnlyRunningNode() {
+        startCluster(3, 3, 1);
+        putKeys("before-", 10);
+        runOnStore(store -> store.deleteObject("before-0"));
+        advanceTime(Duration.ofSeconds(5));
+        crashAndExcludeNode(0);
+        putKeys("excluded-", 10);
+        nodes.get(1).crashNode();
+
+        nodes.get(0).emptyDisk();
+        faults.startNode(0);
+
+        putKeys("paired-", 10);
+        awaitCondition(nodes.get(0)::isUp);
+        nodes.get(2).emptyDisk();
+        List.of(1, 2).forEach(faults::startNode);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertKeyCount("", 29);
+    }
+
+    @Test
+    void keepsServingWhenSecondNodeReturnsBeforeThePairHasSynchronised() {
+        startCluster(3, 3, 1);
+        // Node 0 misses these writes, but is not excluded and cannot repair them.
+        nodes.get(0).getDisk().setFull(true);
+        putKeys("missed-", 600);
+        List.of(0, 1).forEach(node -> nodes.get(node).crashNode());
+        nodes.get(0).getDisk().setFull(false);
+        faults.startNode(0);
+        putKeys("paired-", 1);
+        advanceTime(Duration.ofMillis(300));
+
+        faults.startNode(1);
+        // Node 1 takes long to copy, so that the shard needs node 0.
+        boolean isFenced = loop.runUntil(() -> !nodes.get(0).excludesNode(1), Duration.ofMinutes(1));
+        nodes.get(1).pauseNode(Duration.ofSeconds(20).toNanos());
+
+        assertThat(isFenced).isTrue();
+        assertThat(measureTime(() -> putKeys("after-", 1))).isLessThan(Duration.ofSeconds(1));
+        assertKeyCount("missed-", 600);
+    }
+
+    /** Node 2 is cut off, and still claims to be complete when it returns. */
+    @Test
+    void keepsWritesOfTrustedDiskWhenItsPartnerIsReplaced() {
+        startCluster(3, 3, 0);
+        crashAndExcludeNode(0);
+        cutLinks(List.of(2), List.of(0, 1, CLIENT_HOST));
+        nodes.get(0).trustDisk();
+        faults.startNode(0);
+        putKeys("trusted-", 10);
+
+        nodes.get(1).emptyDisk();
+        network.healNetwork();
+        cutLinks(List.of(0), List.of(2, CLIENT_HOST));
+        faults.startNode(1);
+
+        awaitCondition(nodes.get(1)::isUp);
+        assertKeyCount("trusted-", 10);
+    }
+
+    @Test
+    void rejoinsWhilePeerHasAHungDisk() {
+        startCluster(3, 3, 1);
+        nodes.get(0).stallDisk(HOUR_NANOS);
+
+        faults.restartNode(1, 0);
+
+        putKeys("after-", 1);
+    }
+
+    @Test
+    void readsAndRefusesWritesWithOneFullAndOneStoppedNode() {
+        startCluster(3, 3, 1);
+        crashAndExcludeNode(1);
+        runOnStore(store -> {
+            store.putObject("log/%020d".formatted(0), CONTENT);
+            nodes.get(0).getDisk().setFull(true);
+            // The previous write has prepared this one, so node 2 accepts it.
+            store.putObject("log/%020d".formatted(1), CONTENT);
+            assertThatThrownBy(() -> store.putObject("log/%020d".formatted(2), CONTENT))
+                    .isInstanceOf(StoreFullException.class);
+            assertThatThrownBy(() -> store.putObject("blob", ByteString.copyFrom(new byte[100_000])))
+                    .isInstanceOf(StoreFullException.class);
+        });
+
+        assertKeyCount("", 2);
+    }
+
+    @Test
+    void readsKeyThatOneReplicaMissedWhileWitnessIsPaused() {
+        startCluster(3, 3, 1);
+        for (int index = 0; index < 20; index++) {
+            String prefix = "key-" + index + "-";
+            cutLinks(List.of(CLIENT_HOST), List.of(2));
+            putKeys(prefix, 1);
+            network.healNetwork();
+            nodes.get(3).pauseNode(Duration.ofSeconds(5).toNanos());
+
+            Duration readTime = measureTime(() ->
+                    runOnStore(store -> assertThat(store.getObject(prefix + 0)).isPresent()));
+
+            assertThat(readTime).isLessThan(Duration.ofMillis(500));
+            advanceTime(Duration.ofSeconds(5));
+        }
+    }
+
+    /** Adds node 3, and returns the voter that crashed in step 2 of the move of a shard that does not hold the map. */
+    @CanIgnoreReturnValue
+    private int crashVoterDuringHandover() {
+        runClient(router -> new StoreMembership(router).addNode(3, "spare:3"));
+        Supplier<Optional<MapShard>> movingShard = () -> nodes.get(3).getMap().getShardsList().stream()
+                .filter(shard ->
+                        shard.hasDeparting() && !shard.equals(getLayout(3).getShard(MapRegister.KEY)))
+                .findFirst();
+        awaitCondition(() -> movingShard.get().isPresent());
+        MapShard shard = movingShard.get().orElseThrow();
+        int voter = shard.getMembers((shard.getMovingPosition() + 1) % ShardLayout.REPLICA_COUNT)
+                .getNode();
+        nodes.get(voter).crashNode();
+        return voter;
+    }
+
+    private void startCluster(int formattedNodeCount, int nodeCount, int witnessCount) {
+        network.healNetwork();
+        ShardLayout layout = ShardLayout.createInitial(formattedNodeCount);
+        IntStream.concat(
+                        IntStream.range(0, nodeCount),
+                        IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex))
+                .forEach(node -> nodes.add(new SimulatedNode(layout, witnessCount, node, random, PlantedBug.NONE)));
+        IntStream.range(0, nodes.size()).forEach(faults::startNode);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        advanceTime(Duration.ofSeconds(5));
+    }
+
+    private void crashAndExcludeNode(int index) {
+        nodes.get(index).crashNode();
+        awaitCondition(() -> nodes.stream().filter(SimulatedNode::isComplete).count() == 2);
+    }
+
+    private void cutLinks(List<Integer> firstHosts, List<Integer> secondHosts) {
+        for (int first : firstHosts) {
+            for (int second : secondHosts) {
+                network.cutLink(first, second, HOUR_NANOS);
+                network.cutLink(second, first, HOUR_NANOS);
+            }
+        }
+    }
+
+    private ShardLayout getLayout(int node) {
+        return new ShardLayout(nodes.get(node).getMap());
+    }
+
+    private void putKeys(String prefix, int keyCount) {
+        runOnStore(store -> IntStream.range(0, keyCount).forEach(index -> store.putObject(prefix + index, CONTENT)));
+    }
+
+    private void assertKeyCount(String prefix, int expectedCount) {
+        runOnStore(store -> assertThat(store.listAllObjects(prefix)).hasSize(expectedCount));
+    }
+
+    private boolean tryCreateKey(String key) {
+        AtomicBoolean isCreated = new AtomicBoolean();
+        runOnStore(store -> {
+            try {
+                isCreated.set(store.putObjectIfAbsent(key, CONTENT).isPresent());
+            } catch (StoreUnavailableException e) {
+                isCreated.set(false);
+            }
+        });
+        return isCreated.get();
+    }
+
+    private void runOnStore(Consumer<ObjectStore> body) {
+        runClient(router -> body.accept(new PaxosObjectStore(router, "group")));
+    }
+
+    /** Runs {@code body} in a new client, whose operations time out after 5 s. */
+    private void runClient(Consumer<ShardRouter> body) {
+        AtomicBoolean isFinished = new AtomicBoolean();
+        SimulatedProcess process = new SimulatedProcess(loop, network, random, CLIENT_HOST);
+        process.startThread(() -> {
+            body.accept(new ShardRouter(
+                    process, nodes.stream().map(SimulatedNode::getNodeIndex).toList(), Duration.ofSeconds(5)));
+            isFinished.set(true);
+        });
+        awaitCondition(isFinished::get);
+    }
+
+    private Duration measureTime(Runnable action) {
+        long startNanos = loop.getTimeNanos();
+        action.run();
+        return Duration.ofNanos(loop.getTimeNanos() - startNanos);
+    }
+
+    private void advanceTime(Duration duration) {
+        loop.runUntil(() -> false, duration);
+    }
+
+    private void awaitCondition(BooleanSupplier condition) {
+        assertThat(loop.runUntil(condition, Duration.ofMinutes(2))).isTrue();
+    }
+}
