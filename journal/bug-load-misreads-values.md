@@ -14,6 +14,9 @@ Fix: all text goes through `CsvDialect.convertField`. It parses dates with the s
 value, and sends ISO text. Offsets and times of day then follow the rules of Parquet timestamps. The loader uses the zone that the server reports.
 `+02:00` and `UTC+2` are refused: PostgreSQL reads them as west of UTC, and nearly every user means east.
 
+A model-run tester of this fix found three more misreadings, two of them new: `PT1.500S` with a decimal comma became 1,500 seconds, `{25.000}` became the
+integer 25, and `GMT+2` in a value was west of UTC. Intervals now have no thousands separators, arrays of numbers are unchanged without the option, and that offset is east.
+
 Cost: the loader parses each date itself instead of matching a pattern; its throughput was not measured. Two assertions of `CsvFileTest` compared the
 intermediate text, and now compare the same dates in ISO form.
 

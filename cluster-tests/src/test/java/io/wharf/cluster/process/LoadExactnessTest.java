@@ -54,7 +54,13 @@ class LoadExactnessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id,a\n1,Ann\nid,a,b\n3,Cid,Oslo\n", "a\nAnn\na;b\nCid;Oslo\n", "\n1,Ann\nid,a\n3,Cid\n"})
+    @ValueSource(
+            strings = {
+                "id,a\n1,Ann\nid,a,b\n3,Cid,Oslo\n",
+                "a\nAnn\na;b\nCid;Oslo\n",
+                "\n1,Ann\nid,a\n3,Cid\n",
+                "\nAnn,1\na,id\nCid,3\n"
+            })
     void refusesRowsAboveTheHeader(String content) throws Exception {
         assertRefused(loadFile("id int, a text, b text", content.getBytes(UTF_8)), "line 2 is a row of data");
     }
@@ -99,6 +105,8 @@ class LoadExactnessTest {
             true  | date      | 01.02.2024          | --time-zone=UTC    | --date-order
             true  | numeric   | 25.000              | --time-zone=UTC    | --decimal-mark
             false | date      | 01 02 2024          | --time-zone=UTC    | --date-order
+            false | interval  | 1.500 seconds       | --decimal-mark=comma | --decimal-mark
+            false | int[]     | {25.000}            | --time-zone=UTC    | 25.000
             false | date      | 010212              | --date-order=dmy   | YYMMDD
             false | interval  | 1,5 hours           | --time-zone=UTC    | --decimal-mark
             false | date      | 2024-01-15 23:45:00 | --time-zone=UTC    | time of day
@@ -142,6 +150,23 @@ class LoadExactnessTest {
                 directory.resolve("script.parquet").toString());
         assertThat(cluster.queryLong("etl-0", "SELECT count(*) FROM target")).isOne();
         assertThat(result.errors()).contains("one statement");
+    }
+
+    @Test
+    void refusesRepeatedHeader() throws Exception {
+        assertRefused(
+                loadFile("a text, b text", "a,b\nx,y\n\uFEFFa,b\nz,z\n".getBytes(UTF_8)), "line 3 repeats the header");
+    }
+
+    @Test
+    void standardSpellingsKeepTheirMeaning() throws Exception {
+        loadFile(
+                        "a interval, b timestamptz",
+                        encodeRow(false, List.of("a", "b"), List.of("PT1.500S", "Mon Jan 15 2024 10:00:00 GMT+0200")),
+                        "--decimal-mark=comma")
+                .getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "SELECT a, b AT TIME ZONE 'UTC' FROM target"))
+                .isEqualTo("00:00:01.5|2024-01-15 08:00:00\n");
     }
 
     private static void assertRefused(Programs.Result result, String expectedCause) throws Exception {

@@ -36,6 +36,9 @@ public record CsvDialect(
     private static final Pattern INTERVAL_QUANTITY = Pattern.compile("(?<![\\d:.,])\\d++(?:[.,]\\d++)++");
 
     private static final Pattern SECONDS_COMMA = Pattern.compile("(?<=\\d:\\d\\d?),(?=\\d)");
+    /** In a file, {@code GMT+2} is east of UTC. COPY would read it as a POSIX zone, which is west. */
+    private static final Pattern OFFSET_PREFIX = Pattern.compile("(?i)(?<![a-z/])(GMT|UTC)(?=[+-]\\d)");
+
     private static final Pattern ABBREVIATION_PERIOD = Pattern.compile("\\.(?<=[A-Za-z]{3}\\.)(?![A-Za-z\\d])");
     /** A weekday or time before a delimited date, which COPY accepts only after it. */
     private static final Pattern PREFIXED_DATE = Pattern.compile(
@@ -60,7 +63,9 @@ public record CsvDialect(
         }
         SqlType elementType = type.elementType();
         if (elementType != null) {
-            return convertArray(value, elementType, timeZone);
+            boolean keepsNumbers = decimalMark == null
+                    && TypeFamily.classifyKind(elementType.kind()).isNumber();
+            return keepsNumbers ? value : convertArray(value, elementType, timeZone);
         }
         if (family == TypeFamily.DATE_TIME) {
             return convertDate(value, type.kind(), timeZone);
@@ -94,7 +99,17 @@ public record CsvDialect(
     }
 
     private String convertInterval(String value) {
-        String converted = INTERVAL_QUANTITY.matcher(value).replaceAll(quantity -> convertNumber(quantity.group()));
+        String converted = INTERVAL_QUANTITY.matcher(value).replaceAll(quantity -> {
+            // In ISO 8601, a point and a comma are both decimal marks.
+            if (value.startsWith("P")) {
+                return quantity.group().replace(',', '.');
+            }
+            if (decimalMark != null && quantity.group().contains(decimalMark == DecimalMark.COMMA ? "." : ",")) {
+                throw new UsageException(
+                        "the interval \"" + value + "\" has a separator that is not the one of --decimal-mark");
+            }
+            return convertNumber(quantity.group());
+        });
         return SECONDS_COMMA.matcher(converted).replaceAll(".");
     }
 
@@ -107,7 +122,8 @@ public record CsvDialect(
             throw new UsageException("--date-order does not apply to \"" + field
                     + "\"; add separators, or omit the option if it has the form YYMMDD");
         }
-        DateTimeInput input = DateTimeInput.parseText(value, kind, timeZone, () -> isDayFirst(field));
+        DateTimeInput input = DateTimeInput.parseText(
+                OFFSET_PREFIX.matcher(value).replaceFirst(""), kind, timeZone, () -> isDayFirst(field));
         return ScalarConversions.convertDateTime(
                 TextFormat.formatValue(input.value(), SqlType.of(input.kind()), ZoneOffset.UTC),
                 input.kind(),

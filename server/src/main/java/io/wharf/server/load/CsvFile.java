@@ -184,6 +184,10 @@ final class CsvFile implements InputFile {
             throw new UsageException("line " + lineNumber + ": there are " + record.size()
                     + " fields, but the header has " + fieldCount);
         }
+        if (header.isRepeatedBy(record)) {
+            throw new UsageException(
+                    "line " + lineNumber + " repeats the header; remove it, or pass the concatenated files separately");
+        }
         List<@Nullable String> row = new ArrayList<>(fieldCount);
         for (Field field : fields) {
             String text = record.get(field.index());

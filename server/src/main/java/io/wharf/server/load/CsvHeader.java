@@ -1,7 +1,7 @@
 package io.wharf.server.load;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.primitives.Doubles;
+import com.google.common.base.Strings;
 import io.wharf.server.UsageException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVRecord;
 
 /**
  * The record near the start of a CSV file that names the most columns of the table.
@@ -24,9 +25,12 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
     private static final int MAX_LINE_NUMBER = 20;
     private static final int SEARCH_LENGTH = 1 << 17;
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final CharMatcher NAME_PADDING = CharMatcher.anyOf(BYTE_ORDER_MARK + "\" ");
 
     /** Within an unquoted field, this shows that the record has another delimiter. */
     private static final Pattern OPENING_QUOTE = Pattern.compile("(^|[,;\t|]) *\"");
+
+    private static final Pattern NUMBER_OR_DATE = Pattern.compile("[-+.]?\\d[-+\\d.,/: TZeE]*");
 
     /** Leaves {@code reader} at the line after the header. */
     static CsvHeader readHeader(BufferedReader reader, TargetTable table) throws IOException {
@@ -62,6 +66,15 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
         return best;
     }
 
+    /** A single column can have its own name as a value. */
+    boolean isRepeatedBy(CSVRecord record) {
+        return names.size() > 1
+                && IntStream.range(0, names.size())
+                        .allMatch(index -> NAME_PADDING
+                                .trimFrom(Strings.nullToEmpty(record.get(index)))
+                                .equals(names.get(index)));
+    }
+
     int countTitleLines() {
         return endLineNumber - 1 - CharMatcher.is('\n').countIn(String.join("", names));
     }
@@ -88,19 +101,22 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
         }
     }
 
-    /** Returns whether {@code record} starts with a number, unlike a title, and has one in each of this header's number columns. */
+    /** Returns whether {@code record} has a value in one of this header's number or date columns, and no word in any. A label with a colon starts a title. */
     private boolean acceptsValues(CsvHeader record, TargetTable table) {
-        List<Integer> numberIndexes = IntStream.range(0, names.size())
+        if (record.delimiter != delimiter || record.names.size() != names.size()) {
+            return false;
+        }
+        List<String> values = IntStream.range(0, names.size())
                 .filter(index -> table.findColumn(names.get(index))
-                        .filter(column ->
-                                TypeFamily.classifyKind(column.type().kind()).isNumber())
+                        .map(column -> TypeFamily.classifyKind(column.type().kind()))
+                        .filter(family -> family.isNumber() || family == TypeFamily.DATE_TIME)
                         .isPresent())
-                .boxed()
+                .mapToObj(record.names::get)
+                .filter(value -> !value.isBlank())
                 .toList();
-        return record.delimiter == delimiter
-                && record.names.size() == names.size()
-                && numberIndexes.contains(0)
-                && numberIndexes.stream().allMatch(index -> Doubles.tryParse(record.names.get(index)) != null);
+        return !values.isEmpty()
+                && !record.names.getFirst().endsWith(":")
+                && values.stream().allMatch(NUMBER_OR_DATE.asMatchPredicate());
     }
 
     private long countMatches(TargetTable table) {
