@@ -1,6 +1,6 @@
 -- Row orders that the standard leaves open, but that PostgreSQL keeps and its users rely on.
 CREATE TABLE events (id int PRIMARY KEY, kind int, score int, tags int[], label text);
-INSERT INTO events SELECT n, n % 7, n * 7919 % 100003, ARRAY[n % 5, 9, n % 3, 7], 'c,' || n || ',a' FROM generate_series(1, 60 + 4 * :bulk_rows) n;
+INSERT INTO events SELECT n, n % 7, n * 7919 % 100003, ARRAY[n % 5, 9, n % 3, 7], 'c,' || n || ',a' FROM generate_series(1, 60 + 30 * :bulk_rows) n;
 -- A sorted subquery.
 SELECT md5(string_agg(id::text, ',')), md5(array_agg(id)::text), md5(jsonb_agg(id)::text) FROM (SELECT id FROM events ORDER BY score DESC, id) s;
 SELECT kind, md5(string_agg(id::text, ',')) FROM (SELECT * FROM events ORDER BY kind, score, id) s WHERE id % 3 > 0 GROUP BY kind;
@@ -32,8 +32,8 @@ SELECT count(*) FROM events WHERE tags = ARRAY(SELECT unnest(tags));
 SELECT count(*) FROM events WHERE label = (SELECT string_agg(part, ',') FROM unnest(string_to_array(label, ',')) part WHERE part <> '');
 SELECT sum((SELECT tag FROM unnest(tags) tag WHERE tag > 1 LIMIT 1)) FROM events;
 SELECT sum(n * tag) FROM (SELECT tag, row_number() OVER (PARTITION BY id) AS n FROM (SELECT * FROM events ORDER BY id) e, unnest(tags) tag) s;
-SELECT md5(string_agg(n::text, ',')) FROM generate_series(60 + 4 * :bulk_rows, 1, -1) n;
-SELECT n % 3, md5(array_agg(n)::text) FROM generate_series(1, 600 + 4 * :bulk_rows) n GROUP BY 1;
+SELECT md5(string_agg(n::text, ',')) FROM generate_series(60 + 30 * :bulk_rows, 1, -1) n;
+SELECT n % 3, md5(array_agg(n)::text) FROM generate_series(1, 600 + 30 * :bulk_rows) n GROUP BY 1;
 SELECT count(DISTINCT r) FROM (SELECT unnest(ARRAY[gen_random_uuid(), gen_random_uuid()]) AS r FROM events WHERE id <= 20) s;
 SELECT array_agg(g) FROM (SELECT id, generate_series(1, 3) AS g, unnest(ARRAY[5, 4]) FROM events WHERE id <= 2) s;
 SELECT count(*), sum(g) FROM (SELECT generate_series(1, 30000) AS g FROM events WHERE id <= 3) s;

@@ -26,6 +26,9 @@ final class RecordingClient implements AutoCloseable {
     /** Above the longest pause plus the time that a node takes to resolve an unknown outcome. */
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(60);
 
+    /** So many requests of a session name even their plain statements, which pgjdbc closes only after a garbage collection. */
+    private static final int NAMED_REQUEST_COUNT = 500;
+
     private static final Set<String> EXPECTED_STATES = Set.of("40001", "23505", "72000", "53100");
 
     private final Run run;
@@ -39,6 +42,7 @@ final class RecordingClient implements AutoCloseable {
     private long sessionId;
     private long sessionStartTime;
     private boolean strong;
+    private int requestCount;
     private @Nullable Write lastOwnWrite;
 
     RecordingClient(
@@ -134,14 +138,16 @@ final class RecordingClient implements AutoCloseable {
             sessionStartTime = Clock.getNanos();
             lastOwnWrite = null;
             strong = false;
-            connection = run.target().connect(group, history.database);
+            connection = run.target().connectToNextNode(group, history.database);
             connection.setNetworkTimeout(Runnable::run, (int) REPLY_TIMEOUT.toMillis());
-            // With a threshold of 1, pgjdbc names every plain statement, and closes it only after a garbage collection.
-            connection.unwrap(PGConnection.class).setPrepareThreshold(2);
+            requestCount = 0;
             if (random.nextInt(4) == 0) {
                 executeSql(connection, "SET read_consistency = 'strong'");
                 strong = true;
             }
+        }
+        if (++requestCount == NAMED_REQUEST_COUNT) {
+            connection.unwrap(PGConnection.class).setPrepareThreshold(2);
         }
         return connection;
     }

@@ -82,13 +82,25 @@ public final class Target {
 
     /** Connects to the group's nodes in turn, and skips those that cannot be reached. */
     public Connection connect(Group group, String database) throws SQLException {
+        return connectToAddress(String.join(",", rotateAddresses(group)), database);
+    }
+
+    /** Connects to the group's nodes in turn, and fails if that node refuses the session. */
+    public Connection connectToNextNode(Group group, String database) throws SQLException {
+        return connectToAddress(rotateAddresses(group).getFirst(), database);
+    }
+
+    private List<String> rotateAddresses(Group group) throws SQLException {
         List<String> groupAddresses = addresses.getOrDefault(group, List.of());
         if (groupAddresses.isEmpty()) {
             throw new SQLException("the cluster has no node in the group " + group.getName());
         }
         List<String> rotated = new ArrayList<>(groupAddresses);
         Collections.rotate(rotated, -connectionCount.getAndIncrement());
-        String address = String.join(",", rotated);
+        return rotated;
+    }
+
+    private Connection connectToAddress(String address, String database) throws SQLException {
         connectPermits.acquireUninterruptibly();
         try {
             return DriverManager.getConnection("jdbc:postgresql://" + address + "/" + database, properties);

@@ -30,6 +30,8 @@ final class SimulatedNode {
     /** Null while the process starts or is down. */
     Workload workload;
 
+    private boolean hasCacheDirectory;
+
     private final CommitSimulation simulation;
     private final Scheduler scheduler;
 
@@ -39,7 +41,7 @@ final class SimulatedNode {
         this.address = new NodeAddress(groupName + "-" + port, groupName, "127.0.0.1", port, 0);
     }
 
-    /** Starts a process with an empty cache. One that cannot register exits and is started again. */
+    /** Starts a process. One that cannot register exits and is started again. */
     void startProcess() {
         process = new SimulatedProcess(address.nodeId(), scheduler.random.nextLong());
         store = simulation.createStore();
@@ -93,7 +95,11 @@ final class SimulatedNode {
                 random.nextInt(3),
                 1000);
         try {
-            Directories.deleteDirectory(storageOptions.directory());
+            // A restart keeps the cache, as in production, but the files of an earlier run must not change this one.
+            if (!hasCacheDirectory) {
+                Directories.deleteDirectory(storageOptions.directory());
+                hasCacheDirectory = true;
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

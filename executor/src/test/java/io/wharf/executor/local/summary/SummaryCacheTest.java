@@ -133,6 +133,9 @@ class SummaryCacheTest {
         database.insertFacts(2000);
         fixture.sweepSummaries();
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1020))).isBetween(1L, 150L);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1040)))
+                .as("these rows were read ahead")
+                .isZero();
     }
 
     @Test
