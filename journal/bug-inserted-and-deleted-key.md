@@ -11,6 +11,9 @@ other row stayed (41 of 500 attempts). Two autocommit statements that shared a c
 those of the in-memory chunk in `absent_keys`. For the others, any new row makes the writer revalidate. Treating every concurrent insert as a conflict
 would be simpler, but would fail blocks that share no key.
 
+The first version also took a row that was updated and then deleted for an inserted key, so that any rebase conflicted. A model-run tester of the fix
+found that.
+
 **Cost.** One key lookup for each deleted staged row of the chunk. Commits have two new optional fields, which replay ignores. Not measured.
 
 **Test.** `StaleSnapshotTest.validatesKeyThatWasInsertedAndDeleted`.

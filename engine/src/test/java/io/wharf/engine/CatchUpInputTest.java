@@ -49,6 +49,17 @@ class CatchUpInputTest extends AccessTestBase {
     }
 
     @Test
+    void keepsVersionOfAsOfArgument() {
+        local.execute("CREATE TABLE source AS TABLE accounts");
+        remote.execute(
+                "BEGIN; UPDATE accounts a SET balance = s.balance FROM source FOR TIMESTAMP AS OF clock_timestamp() s WHERE s.id = a.id");
+        local.execute(
+                "UPDATE source SET balance = 0; UPDATE accounts SET balance = 1 WHERE id = 1; CREATE TABLE unrelated (id int)");
+        remote.execute("COMMIT");
+        assertThat(readAccounts()).containsExactly("1|100", "2|200");
+    }
+
+    @Test
     void evaluatesSearchPathAgain() {
         local.execute("CREATE TABLE progress (value text)");
         remote.execute("BEGIN; SET search_path = reports, public; SELECT current_schema();" + CONFLICTING_WRITE);

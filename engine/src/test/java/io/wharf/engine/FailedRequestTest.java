@@ -54,6 +54,14 @@ class FailedRequestTest extends AccessTestBase {
         assertThat(local.query("TABLE staging")).isEmpty();
     }
 
+    @Test
+    void dropDatabaseRemovesGrantsOfItsQueryString() {
+        local.execute(expandNames("CREATE DATABASE :database_other; CREATE ROLE :third"));
+        local.execute(
+                expandNames("GRANT CONNECT ON DATABASE :database_other TO :third; DROP DATABASE :database_other"));
+        assertThat(local.execute(expandNames("DROP ROLE :third")).tag()).isEqualTo("DROP ROLE");
+    }
+
     private String describeCluster() {
         return local.query("SELECT rolname, rolsuper FROM pg_roles ORDER BY 1").toString()
                 + local.query("SELECT datname, datdba FROM pg_database ORDER BY 1")

@@ -19,6 +19,22 @@ class RequestStateTest extends EngineTestBase {
     }
 
     @Test
+    void preparedDdlUsesCatalogOfItsExecution() {
+        var create = local.prepare("CREATE TABLE accounts (id int)");
+        TestSession.expectError(() -> local.execute(create), "42P07");
+        local.execute("DROP TABLE accounts");
+        assertThat(local.execute(create).tag()).isEqualTo("CREATE TABLE");
+    }
+
+    @Test
+    void eachExecutionOfBatchHasItsStatementTimestamp() {
+        local.execute("CREATE TABLE events (id bigint, created_at timestamptz DEFAULT statement_timestamp())");
+        var _ = local.executeBatch(local.prepare("INSERT INTO events VALUES ($1)"), List.of(List.of(1L), List.of(2L)));
+        assertThat(local.queryValue("SELECT count(DISTINCT created_at) FROM events"))
+                .isEqualTo("2");
+    }
+
+    @Test
     void savepointBoundsTransactionMode() {
         local.execute("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; DELETE FROM accounts; COMMIT");
         local.expectError("BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE", "25001");

@@ -69,6 +69,17 @@ class StaleSnapshotTest extends EngineTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {UPSERT, BULK_UPSERT})
+    void otherKeysDoNotConflictWithDeletedUpdate(String upsert) {
+        local.execute("INSERT INTO accounts VALUES (3, 300)");
+        remote.execute("BEGIN ISOLATION LEVEL READ COMMITTED; SAVEPOINT s; ROLLBACK TO s;" + upsert
+                + ";DELETE FROM accounts WHERE balance = 7");
+        local.execute("INSERT INTO accounts VALUES (0, 0)");
+        remote.execute("SELECT 1; COMMIT");
+        assertThat(readAccounts()).containsExactly("0|0", "1|100", "2|200");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UPSERT, BULK_UPSERT})
     void otherKeysDoNotConflictWithDeletedInsert(String insert) {
         remote.execute("BEGIN; SAVEPOINT s; ROLLBACK TO s;" + insert + ";DELETE FROM accounts WHERE balance = 7");
         local.execute("INSERT INTO accounts VALUES (0, 0)");

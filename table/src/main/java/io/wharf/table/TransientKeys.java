@@ -61,9 +61,9 @@ final class TransientKeys {
     /** Throws 40001 if {@code newer} has one of the keys. {@code older} is the committed state of the view. */
     void checkAbsence(TableState older, TableState newer) {
         if (chunkKeys != null) {
-            checkKeys(chunkKeys, newer);
+            checkKeys(chunkKeys, older, newer);
         }
-        replacedChunkKeys.forEach(keys -> checkKeys(keys, newer));
+        replacedChunkKeys.forEach(keys -> checkKeys(keys, older, newer));
         if (files.isEmpty()) {
             return;
         }
@@ -79,22 +79,26 @@ final class TransientKeys {
                         added,
                         added.findFirstPositionAddedSince(older.getCounters()),
                         view.withTree(unmaskedFiles),
+                        older,
                         newer);
             }
         }
     }
 
-    private void checkAddedRows(TableSegment added, int firstPosition, TableState unmaskedFiles, TableState newer) {
+    private void checkAddedRows(
+            TableSegment added, int firstPosition, TableState unmaskedFiles, TableState older, TableState newer) {
         for (int start = firstPosition; start < added.getRowCount(); start += MAX_PROBE_COUNT) {
             int[] positions = IntStream.range(start, Math.min(added.getRowCount(), start + MAX_PROBE_COUNT))
                     .toArray();
             RowBatch keys = RowReader.readPositions(added.asSegment().data(), view.getKeyColumns(), positions);
-            checkKeys(selectKeys(keys, unmaskedFiles, true), newer);
+            checkKeys(selectKeys(keys, unmaskedFiles, true), older, newer);
         }
     }
 
-    private void checkKeys(RowBatch keys, TableState newer) {
-        if (selectKeys(selectKeys(keys, newer, true), view, false).rowCount() > 0) {
+    /** A key that {@code older} has is that of an updated row, whose deletion is validated. */
+    private void checkKeys(RowBatch keys, TableState older, TableState newer) {
+        RowBatch insertedKeys = selectKeys(selectKeys(keys, newer, true), older, false);
+        if (selectKeys(insertedKeys, view, false).rowCount() > 0) {
             throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_INSERT);
         }
     }

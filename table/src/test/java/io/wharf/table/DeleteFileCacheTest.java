@@ -3,7 +3,9 @@ package io.wharf.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.table.encoding.RowIdSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +20,7 @@ class DeleteFileCacheTest {
                 LongStream.range(0, 20).mapToObj(index -> "file-" + index).toList();
         List<Object> retentions = keys.stream()
                 .map(key -> cache.retainFile(key, cache.loadFile(key, () -> ids)))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         assertThat(keys).allMatch(cache::containsFile);
         retentions.clear();
     }

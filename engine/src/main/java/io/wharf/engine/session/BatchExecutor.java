@@ -20,6 +20,7 @@ record BatchExecutor(SessionState session) {
     /** See {@link SqlSession#canBatch}. */
     static boolean canBatch(StatementHandle previous, StatementHandle next) {
         return findBatchableWrite(next).isPresent()
+                && !next.getLastPlan().getQueries().readsStatementTime()
                 && previous.getText().equals(next.getText())
                 && Objects.equals(previous.getResultColumns(), next.getResultColumns());
     }

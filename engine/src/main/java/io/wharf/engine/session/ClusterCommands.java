@@ -172,6 +172,8 @@ final class ClusterCommands {
         }
         Securable database = GrantEditor.resolveDatabase(topology, command.name());
         session.access.getCurrentPrincipal().requireOwnership(database);
+        // The earlier statements of the query string may concern this database.
+        session.transactions.commitTransaction();
         session.commitToSharedCatalog(() -> commitService.dropDatabase(command.name()));
         session.services
                 .policies()

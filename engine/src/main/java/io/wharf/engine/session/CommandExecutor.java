@@ -58,12 +58,15 @@ final class CommandExecutor {
         try {
             return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
         } catch (WharfException e) {
-            if (!transaction.canAdvanceSnapshot()
-                    || !CATALOG_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+            if (!transaction.canAdvanceSnapshot() || !dependsOnCatalog(e)) {
                 throw e;
             }
         }
         return bindStatement(statement, transaction.peekCatalog(true), parameterTypes);
+    }
+
+    static boolean dependsOnCatalog(WharfException bindError) {
+        return CATALOG_ERROR_CLASSES.contains(bindError.getSqlState().getCode().substring(0, 2));
     }
 
     private StatementHandle bindStatement(

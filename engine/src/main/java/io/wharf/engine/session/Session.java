@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
@@ -29,6 +30,19 @@ public final class Session implements SqlSession {
         @Override
         public @Nullable List<ResultColumn> getResultColumns() {
             return executor.getResultColumns(command);
+        }
+    }
+
+    /** DDL that did not bind when it was prepared. As in PostgreSQL, only the catalog at its execution counts. */
+    private record UnboundDdl(SharedStatement statement) implements PreparedStatement {
+        @Override
+        public List<SqlType> getParameterTypes() {
+            return List.of();
+        }
+
+        @Override
+        public @Nullable List<ResultColumn> getResultColumns() {
+            return null;
         }
     }
 
@@ -68,6 +82,11 @@ public final class Session implements SqlSession {
         }
         try {
             return runPreparation(() -> commands.prepareStatement(shared, parameterTypes));
+        } catch (WharfException e) {
+            if (shared.isPlainDdl() && parameterTypes.isEmpty() && CommandExecutor.dependsOnCatalog(e)) {
+                return new UnboundDdl(shared);
+            }
+            throw e;
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
         }
@@ -83,7 +102,10 @@ public final class Session implements SqlSession {
             PreparedStatement statement, List<@Nullable Object> parameters, boolean endsImplicitTransaction) {
         boolean endsTransaction = endsImplicitTransaction && !state.transactions.isInBlock();
         try {
-            if (statement instanceof StatementHandle handle) {
+            PreparedStatement bound = statement instanceof UnboundDdl ddl
+                    ? runPreparation(() -> commands.prepareStatement(ddl.statement(), List.of()))
+                    : statement;
+            if (bound instanceof StatementHandle handle) {
                 state.client.admitStatement(handle.getText());
                 return commands.executeStatement(handle, parameters, endsTransaction);
             }

@@ -32,12 +32,14 @@ public final class CommandQueries {
     private final Supplier<PreparedQuery> mainQuery;
     private final Supplier<Optional<PointWrite>> pointWrite;
     private final Supplier<Boolean> changesSettings;
+    private final Supplier<Boolean> readsStatementTime;
     private volatile boolean constantsAreChecked;
 
     CommandQueries(Command command, List<SqlType> parameterTypes, QueryExecutor executor) {
         this.command = command;
         this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
         this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config")));
+        this.readsStatementTime = Suppliers.memoize(() -> callsFunction(Set.of("statement_timestamp")));
         this.pointWrite = Suppliers.memoize(() -> command instanceof Write write
                 ? PointWrite.prepareWrite(write, parameterTypes, executor)
                 : Optional.empty());
@@ -113,6 +115,10 @@ public final class CommandQueries {
             }
             constantsAreChecked = true;
         }
+    }
+
+    public boolean readsStatementTime() {
+        return readsStatementTime.get();
     }
 
     public boolean changesSettings() {

@@ -50,6 +50,11 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return syntax.notices();
     }
 
+    /** Returns whether the statement is DDL that certainly has no parameter. */
+    public boolean isPlainDdl() {
+        return syntax.syntax() instanceof SchemaSyntax && !getText().contains("$");
+    }
+
     public boolean createsTemporaryRelation() {
         SchemaSyntax.NewRelation relation = findNewRelation();
         return relation != null && relation.isInTemporarySchema();
