@@ -8,6 +8,8 @@
 
 **Fix.** `DiskVerifier` reads every record and blob after each start, while the node already votes. A failed read of a referenced blob is reported too. The node is `up` only when that pass has ended and no blob is known to be missing. Checking only existence and size was rejected: a flipped bit loses the table by the same steps.
 
-**Cost.** The time to `up` now includes one read of the disk; the time to vote does not. `cluster start` used to kill all nodes unless each was `up` within 3 minutes. After one minute it now accepts a recovering storage node if the compute nodes serve.
+**Failed attempt.** The first fix read only the blobs that records named at the start. A second model-run tester showed that a node which had discarded its records then trusted its corrupt files. A record that names a file from before the start now makes it pending until it is read.
+
+**Cost.** The time to `up` now includes one read of the disk; the time to vote does not.
 
 **Tests.** `DiskDamageTest.holdsMissingAndCorruptBlobsAgainWhenUp` and `repairsMissingBlobsThatAReadMeets`. The simulation removes blobs.

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ final class FileBlobStore implements BlobStore {
     /** Blobs whose files are corrupt, or not yet durable under their final name. */
     private final Set<ByteString> unusableBlobIds = ConcurrentHashMap.newKeySet();
 
+    private final Set<Path> unverifiedFiles = ConcurrentHashMap.newKeySet();
     private final AtomicLong fileCounter = new AtomicLong();
 
     FileBlobStore(NodeDirectory directory) throws IOException {
@@ -68,11 +70,24 @@ final class FileBlobStore implements BlobStore {
         trashDirectory = directory.openSubdirectory("trash");
         deleteFiles(uploadDirectory);
         deleteFiles(trashDirectory);
+        try (Stream<Path> files = Files.list(blobDirectory)) {
+            files.forEach(unverifiedFiles::add);
+        }
     }
 
     @Override
     public boolean hasBlob(ByteString blobId) {
         return !unusableBlobIds.contains(blobId) && Files.exists(getBlobFile(blobId));
+    }
+
+    @Override
+    public boolean needsVerification(ByteString blobId) {
+        return unverifiedFiles.contains(getBlobFile(blobId));
+    }
+
+    @Override
+    public void markVerified(ByteString blobId) {
+        unverifiedFiles.remove(getBlobFile(blobId));
     }
 
     @Override
@@ -120,6 +135,7 @@ final class FileBlobStore implements BlobStore {
             unusableBlobIds.add(blobId);
             Files.move(upload.file, getBlobFile(blobId), StandardCopyOption.ATOMIC_MOVE);
             NodeDirectory.syncPath(blobDirectory);
+            markVerified(blobId);
             unusableBlobIds.remove(blobId);
             uploads.remove(blobId);
             return true;
@@ -167,6 +183,7 @@ final class FileBlobStore implements BlobStore {
     @Override
     public void removeBlob(ByteString blobId) {
         moveToTrash(getBlobFile(blobId));
+        unverifiedFiles.remove(getBlobFile(blobId));
         unusableBlobIds.remove(blobId);
     }
 

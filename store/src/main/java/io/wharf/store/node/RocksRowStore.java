@@ -64,20 +64,25 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     }
 
     RocksRowStore(NodeDirectory directory, Path path) throws IOException {
+        this(directory, path, false);
+    }
+
+    private RocksRowStore(NodeDirectory directory, Path path, boolean isCorrupt) throws IOException {
         this.directory = directory;
         RocksDB.loadLibrary();
         sequenceFile = new SequenceFile(path);
         long syncedSequenceNumber = sequenceFile.readSequenceNumber();
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
-            database = registerResource(RocksDB.open(
-                    createDatabaseOptions(),
-                    path.toString(),
-                    List.of(
-                            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, createMetadataOptions()),
-                            new ColumnFamilyDescriptor(
-                                    "content".getBytes(StandardCharsets.UTF_8), createContentOptions())),
-                    families));
+            DBOptions options = createDatabaseOptions();
+            List<ColumnFamilyDescriptor> descriptors = List.of(
+                    new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, createMetadataOptions()),
+                    new ColumnFamilyDescriptor("content".getBytes(StandardCharsets.UTF_8), createContentOptions()));
+            database = registerResource(
+                    isCorrupt
+                            ? RocksDB.openReadOnly(
+                                    options.setParanoidChecks(false), path.toString(), descriptors, families)
+                            : RocksDB.open(options, path.toString(), descriptors, families));
         } catch (RocksDBException e) {
             close();
             throw convertException(e);
@@ -87,10 +92,18 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         syncedWrite = registerResource(new WriteOptions()).setSync(true);
         try {
             verifyRecovery(path, syncedSequenceNumber);
+            if (batchNumber == 0 && !isCorrupt) {
+                writeFirstBatch();
+            }
         } catch (RuntimeException e) {
             close();
             throw e;
         }
+    }
+
+    /** Opens the records for reading even if table files are missing or corrupt. Only the reads that need those fail. */
+    static RocksRowStore openCorruptRows(NodeDirectory directory) throws IOException {
+        return new RocksRowStore(directory, directory.openRecordsDirectory(), true);
     }
 
     private void verifyRecovery(Path path, long syncedSequenceNumber) {
@@ -113,11 +126,11 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                             + batchNumbers.getFirst(),
                     null);
         }
-        if (!batchNumbers.isEmpty()) {
-            batchNumber = batchNumbers.getFirst();
-            return;
-        }
-        // The first row must be in a table file, or it would be lost together with the first log.
+        batchNumber = batchNumbers.isEmpty() ? 0 : batchNumbers.getFirst();
+    }
+
+    /** The first row must be in a table file, or it would be lost together with the first log. */
+    private void writeFirstBatch() {
         writeRows(Map.of());
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             database.flush(options, metadataFamily);

@@ -148,7 +148,7 @@ public final class StorageNode implements AutoCloseable {
     /** Returns the number of lost values. */
     private int salvageRecords() throws IOException {
         int lostValueCount;
-        try (RocksRowStore source = new RocksRowStore(directory);
+        try (RocksRowStore source = RocksRowStore.openCorruptRows(directory);
                 RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
             lostValueCount = RowSalvage.copyRows(source, target);
         }

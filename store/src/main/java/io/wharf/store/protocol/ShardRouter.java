@@ -215,7 +215,7 @@ public final class ShardRouter {
 
     /** Returns whether two nodes report that this router's map belongs to another cluster. */
     public boolean isRefusedAsForeign() {
-        return foreignNodes.size() >= 2;
+        return listNodes().stream().filter(foreignNodes::contains).count() >= 2;
     }
 
     /** Returns an exchange that reconciles the maps when a response reports another version. */

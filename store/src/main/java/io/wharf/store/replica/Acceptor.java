@@ -227,7 +227,7 @@ final class Acceptor {
         }
         blobBallots.computeIfPresent(
                 blobId, (_, ballot) -> Records.isHigher(ballot, record.getBallot()) ? ballot : null);
-        if (!blobId.isEmpty() && !blobs.hasBlob(blobId)) {
+        if (!blobId.isEmpty() && (!blobs.hasBlob(blobId) || blobs.needsVerification(blobId))) {
             table.setBlobPending(record.getKey(), blobId, true);
         }
     }

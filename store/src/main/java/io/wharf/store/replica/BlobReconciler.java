@@ -71,6 +71,7 @@ final class BlobReconciler {
         // One read of a key that is overwritten often supersedes all its blobs on the page.
         Map<ByteString, KeyRecord> chosenRecords = new HashMap<>();
         for (KeyRecord pending : page) {
+            replicas.getVerifier().verifyPendingBlob(pending);
             Reply reply =
                     resolveBlob(pending, chosenRecords.getOrDefault(pending.getKey(), KeyRecord.getDefaultInstance()));
             boolean isMissing = reply.getCode() == Reply.Code.NO_BLOB;

@@ -9,6 +9,11 @@ public interface BlobStore {
     /** Returns whether the blob is sealed and not known to be corrupt. */
     boolean hasBlob(ByteString blobId);
 
+    /** Returns whether the blob predates the node's start, and has not been read whole since. */
+    boolean needsVerification(ByteString blobId);
+
+    void markVerified(ByteString blobId);
+
     /** Stores a chunk, and returns true if all chunks have arrived, in any order, and the blob is durable. */
     boolean writeChunk(BlobBlocks chunk);
 

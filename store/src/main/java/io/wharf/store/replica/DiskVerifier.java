@@ -54,6 +54,18 @@ public final class DiskVerifier {
         }
     }
 
+    /** Reads the blob of {@code pending} unless that was done since the start, at which no record may have named it. */
+    void verifyPendingBlob(KeyRecord pending) {
+        ByteString blobId = pending.getValue().getBlobId();
+        if (blobs.needsVerification(blobId) && blobs.hasBlob(blobId)) {
+            ShardLayout layout = Objects.requireNonNull(assignment.get().layout());
+            verifyObject(
+                    new RecordTable(rows, layout, layout.getShard(pending.getKey()), Map.of()),
+                    pending.getKey(),
+                    _ -> {});
+        }
+    }
+
     /** Notes that a read of {@code blob} failed. That is no damage if the blob is unreferenced, or still to be fetched. */
     void reportFailedRead(BlobBlocks blob) {
         ShardLayout layout = assignment.get().layout();
@@ -110,6 +122,7 @@ public final class DiskVerifier {
             }
             readListener.accept(data.size());
         }
+        blobs.markVerified(blob.getBlobId());
     }
 
     private void reportIfReferenced(RecordTable table, BlobBlocks blob) {

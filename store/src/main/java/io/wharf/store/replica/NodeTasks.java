@@ -82,7 +82,7 @@ public final class NodeTasks {
         }
         runner.startTask("verify", this::verifyDisk, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> diskVerified);
         runner.startTask("map", this::followMap, () -> ReplicaTasks.RECOVERY_INTERVAL, () -> false);
-        runner.startTask("gossip", router::refreshMap, settings::repairInterval, () -> false);
+        runner.startTask("gossip", this::compareMaps, settings::repairInterval, () -> false);
         runner.startTask("rebalance", this::advanceMap, this::getPlanInterval, () -> false);
         runner.startTask(
                 "drop", new ShardDrop(router, replicas)::dropUnassignedShards, settings::repairInterval, () -> false);
@@ -99,7 +99,7 @@ public final class NodeTasks {
         boolean isVerified = diskVerified;
         long confirmedVersion = confirmedMapVersion;
         Assignment assignment = replicas.getAssignment();
-        if (confirmedVersion == 0 && router.isRefusedAsForeign()) {
+        if (router.isRefusedAsForeign()) {
             return Optional.of(FOREIGN_DISK_MESSAGE);
         }
         // Every version after the initial one has a cluster id.
@@ -165,7 +165,8 @@ public final class NodeTasks {
     /** All three members of the map's shard plan. They need no leader, since each write of the map is conditional. */
     private void advanceMap() {
         if (confirmedMapVersion == 0) {
-            confirmMap();
+            confirmedMapVersion = register.readLayout().getVersion();
+            replicas.confirmMap();
         }
         if (router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)) {
             RebalancePlanner.planNextMap(register.readLayout(), router, witnessCount)
@@ -180,15 +181,11 @@ public final class NodeTasks {
         }
     }
 
-    private void confirmMap() {
-        try {
-            confirmedMapVersion = register.readLayout().getVersion();
-        } catch (StoreUnavailableException e) {
-            throw router.isRefusedAsForeign()
-                    ? new StoreUnavailableException("node " + nodeIndex + " is refused: " + FOREIGN_DISK_MESSAGE, e)
-                    : e;
+    private void compareMaps() {
+        router.refreshMap();
+        if (router.isRefusedAsForeign()) {
+            throw new StoreUnavailableException("node " + nodeIndex + " is refused: " + FOREIGN_DISK_MESSAGE, null);
         }
-        replicas.confirmMap();
     }
 
     private Duration getPlanInterval() {

@@ -248,7 +248,7 @@ final class RecordTable {
         return getRow(pendingBlobPrefix.concat(blobId)) != null;
     }
 
-    /** Records whether the blob has to be fetched or removed. */
+    /** Records whether the blob has to be fetched, verified or removed. */
     void setBlobPending(ByteString key, ByteString blobId, boolean isPending) {
         if (isPending != isBlobPending(blobId)) {
             batch.put(pendingBlobPrefix.concat(blobId), isPending ? Optional.of(key) : Optional.empty());

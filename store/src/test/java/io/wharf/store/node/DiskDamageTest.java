@@ -12,6 +12,7 @@ import io.wharf.store.protocol.PaxosObjectStore;
 import io.wharf.store.replica.CorruptRecordException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,8 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partial damage to the files of real nodes. No scrubbing pass runs, so only a start or a read can find it. */
 class DiskDamageTest extends StorageClusterFixture {
-    @Test
-    void holdsMissingAndCorruptBlobsAgainWhenUp() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsMissingAndCorruptBlobsAgainWhenUp(boolean losesRecords) throws IOException {
         putObject("first", BLOB_BYTES);
         putObject("second", BLOB_BYTES);
         awaitBlobCount(2);
@@ -36,6 +38,9 @@ class DiskDamageTest extends StorageClusterFixture {
         List<Path> blobFiles = listFiles(0, "blobs");
         Files.delete(blobFiles.getFirst());
         flipBit(blobFiles.getLast(), 100_000);
+        if (losesRecords) {
+            NodeDirectory.deleteTree(getNodePath(0).resolve("records"));
+        }
 
         startWithoutScrubbing(0);
         cluster.awaitUp(0);
@@ -78,6 +83,41 @@ class DiskDamageTest extends StorageClusterFixture {
         NodeDirectory.deleteTree(getNodePath(0));
 
         verifyRecoveryOfFirstTwoNodes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refillsEmptyDiskWhilePeerCannotOpenATableFileOfContent(boolean deletesFile) throws IOException {
+        putLogAndBlob("before");
+        awaitBlobCount(1);
+        flushAndStopNodes();
+        for (Path file : listFiles(1, "records")) {
+            // A table file's properties name its column family.
+            if (file.toString().endsWith(".sst")
+                    && Files.readString(file, StandardCharsets.ISO_8859_1).contains("content")) {
+                if (deletesFile) {
+                    Files.delete(file);
+                } else {
+                    flipBit(file, (int) Files.size(file) - 1);
+                }
+            }
+        }
+        NodeDirectory.deleteTree(getNodePath(0));
+
+        verifyRecoveryOfFirstTwoNodes();
+    }
+
+    @Test
+    void isNotUpWhileItCannotWriteBlobs() throws IOException {
+        Path uploadDirectory = getNodePath(0).resolve("uploads");
+        Files.delete(uploadDirectory);
+
+        putObject("blob", BLOB_BYTES);
+
+        AWAIT.until(() -> cluster.getStatus(0).state() == StorageNodeStatus.State.RECOVERING);
+        Files.createDirectory(uploadDirectory);
+        cluster.awaitUp(0);
+        assertThat(listFiles(0, "blobs")).hasSize(1);
     }
 
     @Test

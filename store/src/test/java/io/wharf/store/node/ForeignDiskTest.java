@@ -12,8 +12,29 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Node 0 gets the directory of another cluster's node 0, whose ballots are higher. */
+/** Directories of another cluster. */
 class ForeignDiskTest extends StorageClusterFixture {
+    @Test
+    void reportsWitnessThatOutlivesItsClusterAsRecovering() throws IOException {
+        int witness = cluster.configureWitness();
+        cluster.stopNode(0);
+        cluster.startNodeAndAwaitUp(0);
+        cluster.startNodeAndAwaitUp(witness);
+
+        IntStream.range(0, 3).forEach(cluster::stopNode);
+        for (int node = 0; node < 3; node++) {
+            NodeDirectory.deleteTree(getNodePath(node));
+            StorageNode.formatDirectory(cluster.getConfig(node));
+            cluster.startNode(cluster.getConfig(node));
+        }
+
+        AWAIT.until(() -> cluster.getStatus(witness).recoveryCause().contains("another cluster"));
+        cluster.stopNode(witness);
+        NodeDirectory.deleteTree(getNodePath(witness));
+        cluster.startNodeAndAwaitUp(witness);
+    }
+
+    /** Node 0 gets the directory of another cluster's node 0, whose ballots are higher. */
     @Test
     void servesWithoutTheForeignNodeAndChangesNeitherCluster() throws IOException {
         putObject("catalog", 100);

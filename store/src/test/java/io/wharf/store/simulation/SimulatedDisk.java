@@ -101,6 +101,15 @@ final class SimulatedDisk implements RowStore, BlobStore {
         return blobs.containsKey(blobId);
     }
 
+    /** A simulated blob is either intact or missing. */
+    @Override
+    public boolean needsVerification(ByteString blobId) {
+        return false;
+    }
+
+    @Override
+    public void markVerified(ByteString blobId) {}
+
     @Override
     public boolean writeChunk(BlobBlocks chunk) {
         blobs.put(chunk.getBlobId(), chunk.getData());
