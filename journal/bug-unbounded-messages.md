@@ -9,6 +9,9 @@
 **Fix.** Messages over 10,000 bytes reserve four times their length, and 100 bytes for each token of SQL, from 40% of the heap. An unnamed statement
 or portal keeps the reservation. A refused message is skipped without being buffered. The factors are estimates.
 
+A tester then ended a node with 200,000 statements in one string, and with an array of 5 million keys. Each statement now counts as 30 tokens, and each
+array element as one.
+
 **Cost.** A node with 1 GiB refuses a message of over about 100 MB with 54000.
 
 **Test.** `ProtocolServerTest.boundsHeapOfMessagesAndUnnamedStatements`.

@@ -5,6 +5,7 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
+import io.wharf.common.FatalErrors;
 import io.wharf.engine.access.AccessMigration;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.access.Principal;
@@ -18,6 +19,7 @@ import io.wharf.engine.session.NodeServices;
 import io.wharf.engine.session.Session;
 import io.wharf.engine.session.SessionCanceller;
 import io.wharf.engine.session.SessionRegistry;
+import io.wharf.engine.session.SnapshotHeapLimit;
 import io.wharf.engine.session.StatementHistory;
 import io.wharf.engine.session.StorageErrors;
 import io.wharf.engine.session.TemporarySchemas;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The SQL service of one compute node. It does not own the services that it is given. */
@@ -72,6 +75,12 @@ public final class Engine implements SqlService, AutoCloseable {
                 new ConcurrentHashMap<>(),
                 timer);
         accessMigration = new AccessMigration(services.policies());
+        var _ = timer.scheduleWithFixedDelay(
+                FatalErrors.guardTask(() -> SnapshotHeapLimit.enforceLimit(
+                        sessions, options.sessionLimits().maxSnapshotBytes())),
+                1,
+                1,
+                TimeUnit.SECONDS);
     }
 
     @Override

@@ -1,17 +1,20 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.wharf.engine.admission.SessionMemory;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A node with 1 MiB for prepared statements and 1 MiB for unread results. */
+/** A node with 1 MiB for each of prepared statements, unread results and open snapshots. */
 class SessionMemoryTest extends EngineTestBase {
     private static final String LARGE_QUERY = "SELECT i, repeat('x', 100) FROM generate_series(1, 1000000) i";
 
     @Override
     SessionMemory.Limits getSessionLimits() {
-        return new SessionMemory.Limits(1 << 20, 1 << 20);
+        return new SessionMemory.Limits(1 << 20, 1 << 20, 1 << 20);
     }
 
     @Test
@@ -45,6 +48,19 @@ class SessionMemoryTest extends EngineTestBase {
         assertThat(other.query("FETCH 1 FROM unread").getFirst()).startsWith("500001");
         other.execute("ROLLBACK");
         assertThat(local.query(LARGE_QUERY + " LIMIT 50000")).hasSize(50_000);
+    }
+
+    @Test
+    void endsLongestIdleTransactionIfSnapshotsRetainTooManyRows() {
+        local.execute("CREATE TABLE events (payload text)");
+        List<TestSession> readers = List.of(openSession(0), openSession(0));
+        for (TestSession reader : readers) {
+            local.execute("INSERT INTO events SELECT repeat(md5(g::text), 50) FROM generate_series(1, 1000) g");
+            reader.execute("BEGIN; SELECT max(payload) FROM events");
+            cluster.compactTables(databaseName);
+        }
+        await().atMost(Duration.ofSeconds(30)).until(() -> readers.getFirst().disconnected);
+        assertThat(readers.getLast().disconnected).isFalse();
     }
 
     private static String formatPrepare(String name, int literalLength) {

@@ -30,6 +30,7 @@ final class ClientConnection implements SessionClient {
     private final ConnectionRegistry registry;
     private final int secretKey = RANDOM.nextInt();
     private volatile @Nullable QueryHandler handler;
+    private volatile @Nullable WharfException terminationReason;
 
     ClientConnection(Transport transport, SqlService service, ConnectionRegistry registry) {
         this.transport = transport;
@@ -79,6 +80,16 @@ final class ClientConnection implements SessionClient {
         if (currentHandler != null) {
             currentHandler.getSession().cancelStatement();
         }
+    }
+
+    @Override
+    public void terminateSession(WharfException reason) {
+        if (terminationReason != null) {
+            closeConnection();
+            return;
+        }
+        terminationReason = reason;
+        drainConnection();
     }
 
     @Override
@@ -208,6 +219,9 @@ final class ClientConnection implements SessionClient {
     /** Each error but 40003 promises that the transaction was not applied. */
     private WharfException createClientError(Throwable failure) {
         WharfException error = convertFailure(failure);
+        if (error.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
+            error = Objects.requireNonNullElse(terminationReason, error);
+        }
         QueryHandler currentHandler = handler;
         if (currentHandler == null
                 || !currentHandler.getSession().mayHaveCommitted()

@@ -4,6 +4,8 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.api.SqlSession;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /** The heap that one connection has reserved for its current message, and for what is parsed from it. */
 final class MessageMemory {
@@ -13,6 +15,9 @@ final class MessageMemory {
     private static final long BYTES_PER_MESSAGE_BYTE = 4;
     /** The token, and its nodes in the syntax tree and the plan. */
     private static final long BYTES_PER_TOKEN = 100;
+
+    /** What a query string keeps for each of its statements, as a number of tokens. */
+    private static final int TOKENS_PER_STATEMENT = 30;
 
     private final HeapAccount account;
     private long reservedBytes;
@@ -35,24 +40,39 @@ final class MessageMemory {
         }
     }
 
+    /** Reserves the heap for the elements of the array parameter in the {@code length} bytes from {@code offset}. */
+    void reserveArray(byte[] bytes, int offset, int length, boolean binary) {
+        if (length > MAX_UNACCOUNTED_LENGTH) {
+            // The binary form has the length of its first dimension after three other fields.
+            long elementCount = binary
+                    ? Math.clamp(ByteBuffer.wrap(bytes).getInt(offset + 3 * Integer.BYTES), 0, length)
+                    : IntStream.range(offset, offset + length)
+                            .filter(index -> bytes[index] == ',')
+                            .count();
+            reserveBytes(BYTES_PER_TOKEN * elementCount);
+        }
+    }
+
     SqlSession.Retention detachReservation() {
         long sizeBytes = reservedBytes;
         reservedBytes = 0;
         return sizeBytes == 0 ? () -> {} : () -> account.addBytes(-sizeBytes);
     }
 
-    /** Counts the words, string literals and punctuation characters. */
+    /** Counts the words, string literals, punctuation characters, and elements of array literals. */
     private static long estimateTokenCount(String sql) {
         long tokenCount = 0;
         boolean inLiteral = false;
         boolean inWord = false;
+        boolean inArray = false;
         for (int index = 0; index < sql.length(); index++) {
             char character = sql.charAt(index);
             boolean continuesWord = inWord;
             inLiteral ^= character == '\'';
             inWord = Character.isJavaIdentifierPart(character);
-            if (!inLiteral && character > ' ' && !(inWord && continuesWord)) {
-                tokenCount++;
+            inArray = inLiteral && (inArray || (character == '{' && sql.charAt(index - 1) == '\''));
+            if (inLiteral ? inArray && character == ',' : character > ' ' && !(inWord && continuesWord)) {
+                tokenCount += character == ';' ? TOKENS_PER_STATEMENT : 1;
             }
         }
         return tokenCount;

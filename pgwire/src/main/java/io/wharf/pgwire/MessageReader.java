@@ -73,6 +73,11 @@ final class MessageReader {
         memory.reserveSyntaxTree(sql);
     }
 
+    /** Reserves the heap for the array in the next {@code length} bytes. */
+    void reserveArray(int length, boolean binary) {
+        memory.reserveArray(buffer, position, Math.min(length, getRemainingLength()), binary);
+    }
+
     /** Keeps the heap of the current message reserved until the result is closed. */
     SqlSession.Retention retainMessage() {
         return memory.detachReservation();

@@ -3,6 +3,7 @@ package io.wharf.pgwire;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.TextFormat;
 import io.wharf.engine.api.NamedObjects;
@@ -326,6 +327,9 @@ final class QueryHandler implements AutoCloseable {
         for (int index = 0; index < parameterCount; index++) {
             int length = reader.readInt();
             try {
+                if (types.get(index).kind() == TypeKind.ARRAY) {
+                    reader.reserveArray(length, formats.isBinary(index));
+                }
                 if (length == -1) {
                     parameters.add(null);
                 } else if (formats.isBinary(index)) {

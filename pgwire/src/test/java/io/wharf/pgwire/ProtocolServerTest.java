@@ -117,6 +117,10 @@ class ProtocolServerTest {
                 .containsExactly("E 54000", "Z I");
         assertThat(client.addMessage('Q', ",".repeat(100_000)).exchangeMessages())
                 .containsExactly("E 54000", "Z I");
+        assertThat(client.addMessage('Q', "count 1;".repeat(2000)).exchangeMessages())
+                .containsExactly("E 54000", "Z I");
+        assertThat(client.addMessage('Q', "'{" + "1,".repeat(50_000) + "}'").exchangeMessages())
+                .containsExactly("E 54000", "Z I");
         byte[] parameter = RawClient.encodeText(" ".repeat(500_000) + "7");
         Object[] bindFields = {"", "", (short) 0, (short) 1, parameter.length, parameter, (short) 0};
         RawClient other = openSession();

@@ -11,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the heap that the sessions of one node keep between requests. Thread-safe. */
 public final class SessionMemory {
-    /** The heap for named prepared statements and portals, and for the rows that clients have not read. */
-    public record Limits(long maxStatementBytes, long maxUnreadResultBytes) {
+    /** The heap for named prepared statements and portals, for the rows that clients have not read, and for the flushed rows of open snapshots. */
+    public record Limits(long maxStatementBytes, long maxUnreadResultBytes, long maxSnapshotBytes) {
         public static Limits createDefault() {
-            return new Limits(HeapBudget.PREPARED_STATEMENTS.getSizeBytes(), HeapBudget.UNREAD_RESULTS.getSizeBytes());
+            return new Limits(
+                    HeapBudget.PREPARED_STATEMENTS.getSizeBytes(),
+                    HeapBudget.UNREAD_RESULTS.getSizeBytes(),
+                    Runtime.getRuntime().maxMemory() / 3);
         }
     }
 

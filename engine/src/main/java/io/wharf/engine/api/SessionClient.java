@@ -1,5 +1,6 @@
 package io.wharf.engine.api;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
 import io.wharf.sql.command.CopyOptions;
 import io.wharf.sql.command.ResultColumn;
@@ -31,4 +32,9 @@ public interface SessionClient {
 
     /** Disconnects the client and cancels its statement. Any thread may call this. */
     void closeConnection();
+
+    /** As {@link #closeConnection}, but the first call lets the client receive {@code reason}. */
+    default void terminateSession(WharfException reason) {
+        closeConnection();
+    }
 }

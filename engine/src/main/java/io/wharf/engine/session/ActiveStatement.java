@@ -29,6 +29,7 @@ final class ActiveStatement {
     private volatile @Nullable StatementRun run;
 
     private volatile @Nullable StatementRun resumedRun;
+    private volatile long idleStartNanos = System.nanoTime();
     private @Nullable ScheduledFuture<?> timeout;
 
     ActiveStatement(ScheduledExecutorService timer) {
@@ -75,7 +76,13 @@ final class ActiveStatement {
 
     void finishRequest() {
         deactivateRun();
+        idleStartNanos = System.nanoTime();
         requestState.set(RequestState.IDLE);
+    }
+
+    /** Returns the time since the last request ended, or 0 during a request. Any thread may call this. */
+    long getIdleNanos() {
+        return requestState.get() == RequestState.IDLE ? System.nanoTime() - idleStartNanos : 0;
     }
 
     boolean hasTimedOut() {

@@ -9,9 +9,11 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.write.PointTransaction;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
 public final class SessionDatabase {
@@ -26,6 +28,7 @@ public final class SessionDatabase {
     private final WriteCombiners combiners;
     private long minVersion;
     private boolean commitSent;
+    private volatile @Nullable DatabaseState openSnapshot;
 
     public SessionDatabase(Database database, WriteCombiners combiners) {
         this.database = database;
@@ -46,6 +49,15 @@ public final class SessionDatabase {
     /** Makes each later snapshot of the session include every commit that was acknowledged before the call. */
     void confirmHead() {
         acquireSnapshot(true).close();
+    }
+
+    /** Returns the snapshot of the current transaction, if it has one. Any thread may call this. */
+    public @Nullable DatabaseState findOpenSnapshot() {
+        return openSnapshot;
+    }
+
+    void setOpenSnapshot(@Nullable DatabaseState state) {
+        openSnapshot = state;
     }
 
     public SchemaCatalog getCatalog(boolean confirmHead) {

@@ -365,6 +365,7 @@ public final class Transaction {
         if (pin != null) {
             pin.close();
             pin = null;
+            database.setOpenSnapshot(null);
         }
         if (reservation != null) {
 
@@ -495,6 +496,7 @@ public final class Transaction {
                 }
             }
             pin = newPin;
+            database.setOpenSnapshot(pin.getState());
             pinIsReferenced = false;
         }
         if (workspace == null) {
