@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.data.ColumnDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable Parquet file in the object store. Its columns are named {@code c<column id>}. */
@@ -17,6 +18,14 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
 
     /** Returns the estimated mean size of a value of a variable-length column if that is large, and otherwise 0. */
     int estimateLargeValueBytes(int columnId);
+
+    /** Like {@link #estimateLargeValueBytes(int)}, but also for a column that was added later. */
+    default int estimateLargeValueBytes(ColumnDefinition column) {
+        String missingValue = column.missingValueText();
+        return missingValue != null && findStatistics(column.id()) == null
+                ? missingValue.length()
+                : estimateLargeValueBytes(column.id());
+    }
 
     /** Returns null if the file was written before the column was added. */
     @Override

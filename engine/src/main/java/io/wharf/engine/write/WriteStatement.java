@@ -51,6 +51,9 @@ public final class WriteStatement {
     private @Nullable StatementBatch batch;
     private @Nullable SourceRows sourceRows;
 
+    /** Whether this point write has rows that are too large to be held at once, so that it streams them from its query. */
+    private boolean hasWideRows;
+
     /** {@code plan} may be stale. {@code copyInput} is present for COPY FROM. */
     public WriteStatement(
             BoundPlan plan,
@@ -157,10 +160,23 @@ public final class WriteStatement {
     private void prefetchTargets(DatabaseState state) {
         if (batch != null) {
             batch.prefetchTargets(state);
-        } else if (findPointRowCount().isPresent()) {
+        } else if (findPointRowCount().isPresent() && !hasWideRows) {
             ExecutionContext context = scope.createContext(state, Map.of());
-            getSourceRows(context).prefetchTargets(state, context);
+            try {
+                getSourceRows(context).prefetchTargets(state, context);
+            } catch (WharfException e) {
+                switchToStreaming(e);
+            }
         }
+    }
+
+    /** Throws {@code error} of a point write, unless it is a lack of memory. */
+    private void switchToStreaming(WharfException error) {
+        if (error.getSqlState() != SqlState.OUT_OF_MEMORY) {
+            throw error;
+        }
+        hasWideRows = true;
+        sourceRows = null;
     }
 
     private SourceRows getSourceRows(ExecutionContext context) {
@@ -354,10 +370,22 @@ public final class WriteStatement {
         }
     }
 
-    private void applyChanges(Command command, ChangeApplier applier, DatabaseSnapshot snapshot) {
-        if (findPointRowCount().isPresent()) {
+    private @Nullable RowBatch tryComputePointChanges(DatabaseSnapshot snapshot) {
+        if (findPointRowCount().isPresent() && !hasWideRows) {
             ExecutionContext context = scope.createContext(snapshot, Map.of());
-            applier.applyBatch(getSourceRows(context).computeChanges(context));
+            try {
+                return getSourceRows(context).computeChanges(context);
+            } catch (WharfException e) {
+                switchToStreaming(e);
+            }
+        }
+        return null;
+    }
+
+    private void applyChanges(Command command, ChangeApplier applier, DatabaseSnapshot snapshot) {
+        RowBatch pointChanges = tryComputePointChanges(snapshot);
+        if (pointChanges != null) {
+            applier.applyBatch(pointChanges);
             return;
         }
         PreparedQuery query = plan.getQueries().getMainQuery();

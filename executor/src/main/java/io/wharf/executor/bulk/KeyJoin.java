@@ -77,8 +77,9 @@ final class KeyJoin implements TaskStream.TaskSource {
             BatchList keys = new BatchList(window.getBatches().stream()
                     .map(batch -> batch.selectColumns(keyIndexes))
                     .toList());
-            for (Supplier<TargetOrder.Slice> slice :
-                    order.sliceRows(BulkKeyLookup.findKeys(snapshot, table.id(), keys))) {
+            for (Supplier<TargetOrder.Slice> slice : order.sliceRows(
+                    BulkKeyLookup.findKeys(snapshot, table.id(), keys),
+                    segment -> targetColumns.computeMaxRowCount(segment, merge.getTargetColumns()))) {
                 tasks.add(() -> joinSlice(window, slice.get()));
             }
         }

@@ -41,7 +41,9 @@ final class SourceScan implements TaskStream.TaskSource {
         }
         Segment segment = segments.get(segmentIndex);
         int start = position;
-        int end = Math.min(segment.data().getRowCount(), start + TASK_ROW_COUNT);
+        int end = Math.min(
+                segment.data().getRowCount(),
+                start + Math.min(TASK_ROW_COUNT, columns.computeMaxRowCount(segment.data(), symbols)));
         position = end == segment.data().getRowCount() ? 0 : end;
         segmentIndex += position == 0 ? 1 : 0;
         return () -> {

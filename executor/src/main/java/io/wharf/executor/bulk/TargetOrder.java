@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the rows of a window of the source by the address of their target rows, and cuts them into slices for workers. */
@@ -43,7 +44,7 @@ final class TargetOrder {
     }
 
     /** Returns the slices of the rows that have an address, and then those of the other rows, which keep their order. */
-    List<Supplier<Slice>> sliceRows(long[] addresses) {
+    List<Supplier<Slice>> sliceRows(long[] addresses, ToIntFunction<SegmentData> maxRowCounts) {
         // A counting sort by page. The workers sort within their slices. Rows without an address get the page after the
         // last.
         int[] pages = findPages(addresses);
@@ -64,7 +65,8 @@ final class TargetOrder {
                 int start = next;
                 // A slice ends with a page where it can, so that no page is decoded twice.
                 int lastPage = pages[rowNumbers[Math.min(segmentEnd, start + MIN_SLICE_ROW_COUNT) - 1]];
-                int end = Math.min(pageStarts[lastPage + 1], start + MAX_SLICE_ROW_COUNT);
+                int end = Math.min(
+                        pageStarts[lastPage + 1], start + Math.min(MAX_SLICE_ROW_COUNT, maxRowCounts.applyAsInt(data)));
                 slices.add(() -> createSlice(data, addresses, Arrays.copyOfRange(rowNumbers, start, end)));
                 next = end;
             }

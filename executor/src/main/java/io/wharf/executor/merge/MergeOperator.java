@@ -139,7 +139,7 @@ public final class MergeOperator {
             changes.addAll(branch.query
                     .get()
                     .execute(context.withInput(new RowBatch(columns, rowCount)))
-                    .readAllBatches());
+                    .readAllBatches(RowProgram.MAX_OUTPUT_BYTES));
         }
         return changes;
     }

@@ -19,6 +19,9 @@ import java.util.function.Function;
  * @param inputs the columns that the batch needs, in order
  */
 public record RowProgram(Plan plan, List<Symbol> inputs) {
+    /** The most bytes that the expressions of a write may yield for one batch of rows. */
+    public static final long MAX_OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     private static final String INPUT_NAME = "program_input";
 
     /** Returns the input below the filters and projections at the top of {@code plan}. */
@@ -55,7 +58,7 @@ public record RowProgram(Plan plan, List<Symbol> inputs) {
     /** Returns the thread-safe function from a batch of {@link #inputs} to the outputs. */
     public Function<RowBatch, List<RowBatch>> prepareProgram(QueryExecutor executor, ExecutionContext context) {
         PreparedQuery query = executor.prepareQuery(plan);
-        return batch -> query.execute(context.withInput(batch)).readAllBatches();
+        return batch -> query.execute(context.withInput(batch)).readAllBatches(MAX_OUTPUT_BYTES);
     }
 
     private static Plan pruneColumns(Plan plan, Set<Symbol> needed) {

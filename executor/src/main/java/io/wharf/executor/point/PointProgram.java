@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The prepared queries of a numbered {@link PointWritePlan}. Thread-safe. */
 final class PointProgram {
+    /** The most bytes of source rows, and of target rows. A write with more gets 53200, and must run as a query. */
+    static final long MAX_ROW_BYTES = 16 << 20;
+
     private final List<SqlType> changeTypes;
     private final List<SqlType> sourceTypes;
     private final PreparedQuery sourceQuery;
@@ -55,7 +58,7 @@ final class PointProgram {
     /** Returns the source rows of all {@code contexts}: the key if there is a target, other columns, and the row number. */
     RowBatch readSource(List<ExecutionContext> contexts) {
         List<RowBatch> batches = new ArrayList<>();
-        contexts.forEach(context -> batches.addAll(sourceQuery.execute(context).readAllBatches()));
+        contexts.forEach(context -> batches.addAll(sourceQuery.execute(context).readAllBatches(MAX_ROW_BYTES)));
         return RowBatch.concatenate(sourceTypes, batches);
     }
 

@@ -89,7 +89,7 @@ final class TargetReader {
         }
         RowBatch rows = RowBatch.concatenate(
                 Lists.transform(outputs, Symbol::type),
-                query.execute(context.withInput(removeNullKeys(keys))).readAllBatches());
+                query.execute(context.withInput(removeNullKeys(keys))).readAllBatches(PointProgram.MAX_ROW_BYTES));
         // The keys of a table are distinct, so the id of each group is the index of its row.
         GroupTable foundKeys = new GroupTable(keyTypes);
         foundKeys.addGroups(new RowBatch(rows.columns().subList(1, 1 + keyTypes.size()), rows.rowCount()));

@@ -5,6 +5,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
@@ -32,6 +33,9 @@ final class ColdLookups {
 
     /** Bounds the wait of a lookup for a queued load. */
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
+
+    /** The row readers allocate outside the budget of the query. */
+    private static final long MAX_GATHERED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private static final long TRANSFER_TIMEOUT_SECONDS = 10;
 
@@ -65,6 +69,9 @@ final class ColdLookups {
     /** See {@link TableCache#admitLookup}. */
     List<TableCache.SegmentRows> readRows(
             List<TableCache.SegmentRows> found, ColumnDemand demand, Cancellation cancellation) {
+        if (estimateLargeValueBytes(found, demand.uses()) > MAX_GATHERED_BYTES) {
+            throw new FallbackException("the rows of the lookup are too large for the heap");
+        }
         List<CompletableFuture<TableCache.SegmentRows>> tasks = new ArrayList<>();
         // Half of the row readers remain for other lookups.
         Semaphore readPermits = new Semaphore(cache.getPools().getRowReaderCount() / 2);
@@ -88,6 +95,18 @@ final class ColdLookups {
         }
         LoaderPools.awaitTasks(tasks, cancellation);
         return tasks.stream().map(CompletableFuture::resultNow).toList();
+    }
+
+    private static long estimateLargeValueBytes(List<TableCache.SegmentRows> found, List<ColumnUse> uses) {
+        long sizeBytes = 0;
+        for (TableCache.SegmentRows rows : found) {
+            if (rows.reader().getStructures() instanceof FileStructures file) {
+                for (ColumnUse use : uses) {
+                    sizeBytes += (long) rows.positions().size() * file.getFile().estimateLargeValueBytes(use.column());
+                }
+            }
+        }
+        return sizeBytes;
     }
 
     /** During congestion, further reads would only delay the loads, so a read waits for its file's download or amortized load. */

@@ -4,6 +4,7 @@ import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.column.ColumnPacker;
+import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
@@ -20,6 +21,8 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     private static final int LOAD_MEMORY_FACTOR = 3;
 
     private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(HeapBudget.COLUMN_LOADS.getSizeBytes());
+
+    private static final long MAX_COLUMN_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private final DataFile file;
     private final ColumnCache cache;
@@ -72,6 +75,9 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     }
 
     private ColumnPacker.Result loadColumn(ColumnDefinition column, ColumnStorage.Allocation allocation) {
+        if (new ColumnUse(column, ColumnUse.Kind.VALUES).estimateSizeBytes(file) > MAX_COLUMN_BYTES) {
+            throw new FallbackException("column " + column.name() + " of one file is too large for the heap");
+        }
         ColumnSource source = cache.getFiles().openColumn(file, column);
         ColumnPacker.Result packed = cache.getPools()
                 .runDecoder(() -> ColumnPacker.packColumn(column.type(), file.getRowCount(), source, allocation));

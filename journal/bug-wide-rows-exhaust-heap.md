@@ -1,0 +1,16 @@
+# Keyed statements on wide rows ended their node
+
+**Found by** a model-run tester of the SQL fixes. The developer found the other forms.
+
+**Symptoms.** With a heap of 1 GiB, an `UPDATE`, upsert or `SELECT FOR UPDATE` of 10,000 listed keys with rows of 24 kB ran out of heap. The same rows by range worked.
+
+**Cause.** Point writes, the slices of key joins and page scans, lookups in cold files and loads of the column cache were bounded by rows only.
+
+**Fix.** A point write stops collecting rows at 16 MiB, and streams them from its query instead; a driver's batch then runs one by one. Key joins and page scans read about 4 MiB at a time,
+by each file's mean value sizes. A lookup or a cached column of over a sixteenth of the heap goes to DuckDB. Expressions that expand one batch of a key join beyond that get 53200.
+
+**Limit.** Mean sizes miss a few large values among many small ones. One file still bounds those to 192 MiB.
+
+**Cost.** A wide point write reads its first 16 MiB twice, and may skip serial values.
+
+**Test.** `WideRowTest`.
