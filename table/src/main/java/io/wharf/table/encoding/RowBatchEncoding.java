@@ -1,6 +1,7 @@
 package io.wharf.table.encoding;
 
 import com.google.protobuf.ByteString;
+import io.wharf.common.ArrayLengths;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
@@ -44,9 +45,14 @@ public final class RowBatchEncoding {
     }
 
     private static ByteString encodeRows(RowBatch rows, int version) {
-        ByteWriter writer = new ByteWriter((int) Math.min(
-                MAX_INITIAL_BUFFER_BYTES,
-                rows.getSizeBytes() + 16L * rows.columns().size() + 32));
+        long sizeBytes = 32;
+        for (ColumnVector column : rows.columns()) {
+            sizeBytes += 16
+                    + (column instanceof ObjectVector
+                            ? Math.min(MAX_INITIAL_BUFFER_BYTES, column.getSizeBytes())
+                            : column.getSizeBytes());
+        }
+        ByteWriter writer = new ByteWriter(ArrayLengths.chooseLength(0, sizeBytes));
         writer.writeByte(version);
         writer.writeVarint(rows.rowCount());
         writer.writeVarint(rows.columns().size());
