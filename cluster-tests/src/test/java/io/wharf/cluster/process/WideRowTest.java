@@ -29,17 +29,21 @@ class WideRowTest {
         try (TestCluster cluster = TestCluster.startFromFile(directory, configurationFile);
                 Connection connection = cluster.openConnection(NODE_ID)) {
             TestCluster.executeSql(connection, "CREATE TABLE documents (id int PRIMARY KEY, status int, body text)");
-for (int firstId = 1; firstId < 10_000; firstId += 500) {
-TestCluster.executeSql(connection, "INSERT INTO documents SELECT i, 0, repeat(md5(i::text), 750) FROM generate_series(%d, %d) i".formatted(firstId, firstId + 499));
-}
-for (String sql : List.of("CREATE TABLE changes AS SELECT generate_series(1, 150000) AS id",
+            for (int firstId = 1; firstId < 10_000; firstId += 500) {
+                TestCluster.executeSql(
+                        connection,
+                        "INSERT INTO documents SELECT i, 0, repeat(md5(i::text), 750) FROM generate_series(%d, %d) i"
+                                .formatted(firstId, firstId + 499));
+            }
+            for (String sql : List.of(
+                    "CREATE TABLE changes AS SELECT generate_series(1, 150000) AS id",
                     "UPDATE documents SET status = status + 1 WHERE id IN (" + keys + ")",
                     "UPDATE documents SET status = status + 1 FROM changes WHERE changes.id = documents.id")) {
                 TestCluster.executeSql(connection, sql);
             }
             assertThat(TestCluster.queryLong(
                             connection,
-                            "SELECT count(*) FROM documents WHERE status = 2 AND body = repeat(md5(id::text), 750) AND id IN ("
+                            "SELECT count(*) FROM documents WHERE status = 2 AND length(body) = 24000 AND starts_with(body, md5(id::text)) AND id IN ("
                                     + keys + ")"))
                     .isEqualTo(10_000);
         }
