@@ -25,12 +25,14 @@ We read these parts of DuckDB 2.0.0's `src/optimizer`, and compared a query for 
 | `in_clause` | **Wrong.** It copies the operand into one comparison for each item, so `floor(random() * 2) IN (0, 1)` was false for a quarter of the rows. A volatile operand is now evaluated once |
 | `filter_pushdown` | **Wrong.** It copies a condition into both inputs of EXCEPT, so `(t EXCEPT t) WHERE random() < 0.5` returned a quarter of `t`. Every EXCEPT now has a barrier. We found no fault at limits, windows, aggregates, DISTINCT, or left, mark and single joins |
 | `deliminator` | It replaces outer columns by inner ones, also for `<>`, and accepts semi joins. 15 queries aimed at that were right with the existing `OuterReferences` |
-| `expression_rewriter` | We read about half of its 37 rules, and found no fault. None removes the `greatest(x)` that hides an expression |
+| `expression_rewriter` | We read about half of its 37 rules, and 5,800 generated comparisons of functions with constants had no wrong rows. None removes the `greatest(x)` that hides an expression |
 | `cte_filter_pusher` | It pushes the OR of all readers' repeatable conditions, and only if every reader has one |
 | `cte_inlining` | It leaves the `MATERIALIZED` tables that we print, and removes unused ones |
 | `empty_result_pullup` | It stops at aggregates and at the preserved side of an outer join |
 | `build_side_probe_side` | It swaps a join's inputs, kind and comparisons together |
 | `grouping_sets` | It derives a set from a superset only for combinable aggregates without DISTINCT or ORDER BY. Empty input and repeated sets were right |
-| `join_order`, `unused_columns`, `column_lifetime` | Not read. Only the differential tests cover them |
+| `join_order` | It reorders inner, left, semi and anti joins under conflict rules, which do not reassociate outer joins. We did not read its enumerator. 3,900 generated join trees with subqueries were right |
+| `unused_columns` | It keeps all columns of DISTINCT and set operations. It replaces the right key of an inner join by the left, except for floats; a join of equal intervals such as `1 mon` and `30 days` was right |
+| `column_lifetime` | It only drops columns after their last use, with the same exceptions |
 
 `subquery_comparisons.sql` of `DifferentialTest` has the two new cases.

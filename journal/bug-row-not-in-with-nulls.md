@@ -11,6 +11,9 @@ subquery and a NULL. DuckDB gave that mark join the enclosing correlation keys, 
 an equal row, and for an unknown result with a NULL on either side. Limiting that to queries with a scalar subquery was
 rejected, because DuckDB's condition also covers calls that it considers volatile.
 
+The first version of that made the original case take over 12 s: DuckDB ran the new subqueries on the cross product of the table
+with the outer values. A handwritten nested NOT EXISTS had the same plan. Equalities now get their own filter below such subqueries.
+
 **Cost.** The inner query runs three times. If the comparison is volatile, it gets 0A000, as a correlated one already did.
 
-**Test.** `subquery_comparisons.sql` of `DifferentialTest`.
+**Test.** `subquery_comparisons.sql` of `DifferentialTest`, and `QuadraticPlanTest.nestsCorrelatedSubqueries`.

@@ -5,6 +5,9 @@ SELECT id, n IN (16777216, 0.5::real), n::numeric NOT IN (16777216, 0.5::real), 
 SELECT id, code IN (label, 'x'), code IN (label, 'x', 'c'), code IN ('a '::text, 'x'), code IN (name, label), name IN ('a'::char(3), 'x'), label IN ('a'::char(3), 'b ') FROM t WHERE id < 9;
 SELECT id, (SELECT 16777217 IN (n, 0.5::real)) FROM t WHERE id < 9;
 -- Occurrences of one subquery match each other.
+SELECT (SELECT n FROM t o WHERE o.id = t.id), count(*) FROM t WHERE id < 9 GROUP BY GROUPING SETS (((SELECT n FROM t o WHERE o.id = t.id), id), ((SELECT x.n FROM t x WHERE (x.id = t.id))));
+SELECT (SELECT n FROM t o WHERE o.id = t.id), count(*) FROM t WHERE id < 9 GROUP BY GROUPING SETS (((SELECT n FROM t o WHERE o.id = t.id), id), ((SELECT o.n FROM t o WHERE (id = t.id))));
+WITH a AS MATERIALIZED (SELECT 1 AS v), b AS MATERIALIZED (SELECT 2 AS v) SELECT (TABLE a), (TABLE b), (TABLE a) + (TABLE b), (SELECT id), (SELECT n), (SELECT min(id) FROM t), (SELECT min(n) FROM t) FROM t WHERE id = 2;
 SELECT DISTINCT ON ((SELECT max(n) FROM t o WHERE o.id = t.id)) (SELECT max(n) FROM t o WHERE o.id = t.id) FROM t ORDER BY (select MAX(n) from t o where o.id=t.id);
 SELECT DISTINCT (SELECT n FROM t o WHERE o.id = t.id) FROM t ORDER BY (SELECT n FROM t o WHERE o.id = t.id);
 SELECT EXISTS (SELECT FROM t o WHERE o.id = t.id * 2), count(*) FROM t GROUP BY EXISTS (SELECT FROM t o WHERE o.id = t.id * 2);
@@ -22,3 +25,22 @@ SET TimeZone = 'Asia/Kolkata';
 SELECT count(*), min(id) FROM t WHERE date_trunc('day', to_timestamp(epoch) AT TIME ZONE 'IST') = '2023-11-16';
 SELECT count(*), min(id) FROM t WHERE date_trunc('day', to_timestamp(epoch), 'IST') = '2023-11-16';
 SELECT '中' ~* '[[:upper:]]', '中' ~* '[^[:lower:]]', '中' ~ '[[:upper:]]', 'a' ~* '[[:upper:]]';
+-- Neither an unused subquery nor a path into an empty document is evaluated.
+SELECT id FROM (SELECT id, (SELECT o.id FROM t o WHERE o.n = t.n) AS unused FROM t WHERE id < 3) s;
+SELECT id, next_id FROM (SELECT id, (SELECT o.id FROM t o) AS unused, (SELECT o.id FROM t o WHERE o.id = t.id + 1) AS next_id FROM t WHERE id < 3) s;
+SELECT '[]'::jsonb #- '{a}', '{}'::jsonb #- '{NULL}', jsonb_set('[]', '{a}', '1', false), jsonb_set('{}', '{a}', '1');
+CREATE TABLE refused (a int CHECK (a > 0) NO INHERIT); -- refused
+CREATE TABLE refused (a int, CHECK (a > 0) NOT ENFORCED); -- refused
+CREATE TABLE refused (a int NOT NULL NO INHERIT); -- refused
+CREATE TABLE refused (a int, NOT NULL a); -- refused
+-- A frame offset from a subquery.
+SELECT id, sum(id) OVER (ORDER BY id RANGE (SELECT NULL::int) PRECEDING) FROM t WHERE id < 4;
+SELECT id, sum(id) OVER (ORDER BY id ROWS (SELECT NULL::int) PRECEDING) FROM t WHERE id < 4;
+SELECT id, sum(id) OVER (ORDER BY id RANGE (SELECT 1) PRECEDING), sum(id) OVER (ORDER BY id ROWS (SELECT 1) PRECEDING) FROM t WHERE id < 4;
+-- A volatile condition guards a cast.
+SELECT count(*) FROM t WHERE id = 4 AND random() < 0 AND label::int = 1;
+-- Two constant bounds on a numeric without a scale.
+CREATE TABLE amounts AS SELECT id, nullif(id, 3) / 8.0 AS amount FROM t;
+SELECT id FROM amounts WHERE coalesce(amount, 1) BETWEEN 1.0 AND 1.5;
+SELECT id FROM amounts WHERE -1 < amount AND 0.5 >= amount;
+SELECT id FROM amounts WHERE amount BETWEEN 0.125000000000000000000000001 AND 0.500000000000000000000000001;

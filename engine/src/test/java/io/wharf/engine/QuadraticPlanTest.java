@@ -22,6 +22,23 @@ class QuadraticPlanTest extends EngineTestBase {
                     SELECT count(*) FILTER (WHERE i % 4 = 0) OVER (ORDER BY i) AS late_count FROM generate_series(1, 2000000) i) s""")).isEqualTo("500000");
     }
 
+    @Test
+    void nestsCorrelatedSubqueries() {
+        local.execute("""
+                CREATE TABLE customers AS SELECT i AS id FROM generate_series(1, 200000) i;
+                CREATE TABLE orders AS SELECT i % 200000 + 1 AS customer, 1 AS product FROM generate_series(1, 400000) i;
+                CREATE TABLE recalls AS SELECT * FROM (VALUES (1, 7, 1), (2, 5, NULL)) v(batch, customer, product);
+                CREATE VIEW last_recalls AS SELECT customer, product FROM recalls WHERE batch = (SELECT max(batch) FROM recalls)""");
+        for (String condition : List.of(
+                "(customer, product) NOT IN (TABLE last_recalls)",
+                "NOT EXISTS (SELECT FROM last_recalls WHERE customer = o.customer)")) {
+            assertThat(local.queryValue(
+                            "SELECT count(*) FROM customers WHERE EXISTS (SELECT FROM orders o WHERE customer = id AND %s)"
+                                    .formatted(condition)))
+                    .isEqualTo("199999");
+        }
+    }
+
     /** This is how SQLAlchemy reflects the options of identity columns. */
     @Test
     void findsSequencesOfManyTables() {

@@ -276,7 +276,7 @@ public final class VectorBuilder {
         for (int entry = start; entry < end; entry++) {
             byteCount += sourceOffsets[indexes[entry] + 1] - sourceOffsets[indexes[entry]];
         }
-        reserveBytes(ArrayLengths.chooseLength(byteCount, byteCount), end - start);
+        reserveBytes(byteCount, end - start);
         int offset = offsets[size];
         for (int entry = start; entry < end; entry++) {
             int length = source.getLength(indexes[entry]);
@@ -324,7 +324,7 @@ public final class VectorBuilder {
 
     /** Ensures the capacity of a BYTES vector for {@code byteCount} more bytes in {@code valueCount} values, and returns its array. */
     @CanIgnoreReturnValue
-    public byte[] reserveBytes(int byteCount, int valueCount) {
+    public byte[] reserveBytes(long byteCount, int valueCount) {
         if (byteCount > bytes.length - offsets[size]) {
             growBytes((long) offsets[size] + byteCount, size + valueCount);
         }
@@ -337,8 +337,9 @@ public final class VectorBuilder {
         long estimatedLength = Math.min(
                 requiredLength + remainingLength * 9 / 8,
                 Math.min(MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
-        int length = ArrayLengths.chooseLength(requiredLength, Math.max(bytes.length * 2L, estimatedLength));
-        AllocationBudget.chargeBytes(length - bytes.length, capacity);
-        bytes = Arrays.copyOf(bytes, length);
+        long preferredLength = Math.max(bytes.length * 2L, estimatedLength);
+        // The budget comes first, because a query that exceeds it can still run elsewhere.
+        AllocationBudget.chargeBytes(Math.max(requiredLength, preferredLength) - bytes.length, capacity);
+        bytes = Arrays.copyOf(bytes, ArrayLengths.chooseLength(requiredLength, preferredLength));
     }
 }

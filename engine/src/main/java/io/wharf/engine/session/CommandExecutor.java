@@ -24,6 +24,7 @@ import io.wharf.engine.write.WriteStatement;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryProfile;
+import io.wharf.executor.explain.PlanText;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -283,6 +285,14 @@ final class CommandExecutor {
             rowCount = profile.rowCount();
         } else {
             lines.addAll(query.explainPlan(context));
+        }
+        if (!session.access.canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction)) {
+            // The counts, and even the choice of the executor, depend on the rows that a view hides.
+            lines.subList(write == null ? 0 : 1, lines.size()).clear();
+            lines.addAll(PlanText.describePlan(
+                    "Logical plan; details need SELECT on the tables of its views",
+                    Objects.requireNonNull(CommandQueries.findMainPlan(plan.getCommand())),
+                    _ -> ""));
         }
         if (explain.analyze()) {
             if (write != null) {

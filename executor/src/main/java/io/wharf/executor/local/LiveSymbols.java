@@ -1,5 +1,6 @@
 package io.wharf.executor.local;
 
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -14,14 +15,14 @@ import java.util.Objects;
 import java.util.Set;
 
 /** The symbols whose values a query needs. A column that only passes through {@code SELECT *} is not among them. */
-final class LiveSymbols {
+public final class LiveSymbols {
     private final Map<Symbol, Expression> definitions = new HashMap<>();
     private final Map<Integer, List<Symbol>> commonTableOutputs = new HashMap<>();
     private final Set<Symbol> symbols = new HashSet<>();
 
     private LiveSymbols() {}
 
-    static Set<Symbol> findLiveSymbols(Plan root) {
+    public static Set<Symbol> findLiveSymbols(Plan root) {
         LiveSymbols analysis = new LiveSymbols();
         List<Symbol> required = new ArrayList<>(root.outputs());
         Plans.forEachNode(root, node -> analysis.visitNode(node, required));
@@ -41,7 +42,7 @@ final class LiveSymbols {
                 if (!assignment.expression().equals(new Expression.Column(assignment.symbol()))) {
                     definitions.put(assignment.symbol(), assignment.expression());
                 }
-                if (!Expressions.isRepeatable(assignment.expression())) {
+                if (Expressions.getVolatility(assignment.expression()) == Volatility.VOLATILE) {
                     required.add(assignment.symbol());
                 }
             }

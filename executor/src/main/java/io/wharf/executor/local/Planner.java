@@ -277,11 +277,15 @@ final class Planner {
     }
 
     private Operator compileFilter(Plan.Filter filter, List<Expression> conditions) {
-        Map<Boolean, List<Expression>> byVolatility = Expressions.splitConjuncts(filter.condition()).stream()
-                .collect(Collectors.partitioningBy(Planner::isVolatile));
-        List<Expression> pushed = new ArrayList<>(byVolatility.getOrDefault(false, List.of()));
+        List<Expression> pushed = new ArrayList<>();
+        List<Expression> retained = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(filter.condition())) {
+            // A volatile conjunct guards the later ones that can fail.
+            boolean isRetained = isVolatile(conjunct) || (!retained.isEmpty() && Fallibility.canFail(conjunct));
+            (isRetained ? retained : pushed).add(conjunct);
+        }
         pushed.addAll(conditions);
-        return appendFilters(compilePlan(filter.input(), pushed), byVolatility.getOrDefault(true, List.of()));
+        return appendFilters(compilePlan(filter.input(), pushed), retained);
     }
 
     private Operator compileProject(Plan.Project project, List<Expression> conditions) {

@@ -261,7 +261,11 @@ final class AggregatePrinter {
         Expression offset = dependsOnTimeZone
                 ? createCalendarOffset(call, bound.kind(), bound.offset(), limitAliases)
                 : ComparisonPrinter.narrowNumeric(bound.offset());
-        return printRangeValue(offset) + " " + printKeywords(bound.kind());
+        String sql = printRangeValue(offset);
+        return (bound.offset() instanceof Expression.Constant
+                        ? sql
+                        : "coalesce(" + sql + ", error('22004:frame offset must not be null'))")
+                + " " + printKeywords(bound.kind());
     }
 
     /**

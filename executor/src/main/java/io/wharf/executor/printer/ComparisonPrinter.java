@@ -76,7 +76,16 @@ final class ComparisonPrinter {
                 && constant.type().scale() <= NumericTypes.MAX_STATIC_SCALE) {
             return template.formatted(expressions.printExpression(column), expressions.printExpression(constant));
         }
-        List<String> keys = printKeys(List.of(comparison.left(), comparison.right()));
+        List<Expression> operands = List.of(comparison.left(), comparison.right());
+        List<String> keys = printKeys(operands);
+        boolean isOrdering = template != null && comparison.operator() != ComparisonOperator.EQUAL;
+        // DuckDB merges two constant bounds into a BETWEEN, which fails for the struct of an unconstrained numeric.
+        if (isOrdering
+                && operands.stream()
+                        .anyMatch(operand -> NumericTypes.isUnconstrained(
+                                narrowNumeric(operand).type()))) {
+            keys = keys.stream().map(ComparisonPrinter::printSortKey).toList();
+        }
         return "(" + keys.getFirst() + printOperator(comparison.operator(), comparison.left()) + keys.getLast() + ")";
     }
 
@@ -139,9 +148,12 @@ final class ComparisonPrinter {
                 .map(key -> CorrelatedValues.holdsIntervals(type)
                         ? "list_transform(" + key + ", lambda i: normalized_interval(i))"
                         : key)
-                .map(key -> "invoke(lambda a: CASE WHEN a IS NOT NULL THEN create_sort_key(a, 'ASC NULLS LAST') END, "
-                        + key + ")")
+                .map(ComparisonPrinter::printSortKey)
                 .toList();
+    }
+
+    private static String printSortKey(String sql) {
+        return "invoke(lambda a: CASE WHEN a IS NOT NULL THEN create_sort_key(a, 'ASC NULLS LAST') END, " + sql + ")";
     }
 
     private List<String> printValueKeys(List<Expression> operands) {

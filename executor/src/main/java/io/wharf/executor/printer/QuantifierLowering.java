@@ -2,6 +2,7 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -10,6 +11,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -31,8 +33,30 @@ record QuantifierLowering(Predicate<Plan> isCorrelated, Function<SqlType, Symbol
         boolean isLateral = node instanceof Plan.Join join && join.lateral();
         Plan lowered = Plans.mapInputs(
                 node, input -> lowerNode(input, isNested || (isLateral && input.equals(((Plan.Join) node).right()))));
-        return Plans.mapExpressions(
+        Plan result = Plans.mapExpressions(
                 lowered, expression -> lowerExpression(expression, node instanceof Plan.Filter, isNested || isLateral));
+        return isNested && result instanceof Plan.Filter filter ? applyEqualitiesFirst(filter) : result;
+    }
+
+    /** In one WHERE, DuckDB may run an inner correlated subquery on the cross product with the outer values, before any equality. */
+    private Plan applyEqualitiesFirst(Plan.Filter filter) {
+        List<Expression> equalities = new ArrayList<>();
+        List<Expression> others = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(filter.condition())) {
+            boolean isEquality = conjunct instanceof Expression.Comparison comparison
+                    && comparison.operator() == ComparisonOperator.EQUAL
+                    && Expressions.isRepeatable(conjunct)
+                    && !Fallibility.canFail(conjunct);
+            (isEquality ? equalities : others).add(conjunct);
+        }
+        boolean hasCorrelatedSubquery = Expressions.anyMatch(
+                filter.condition(),
+                part -> Stream.ofNullable(Expressions.getSubquery(part)).anyMatch(isCorrelated));
+        return equalities.isEmpty() || !hasCorrelatedSubquery
+                ? filter
+                : new Plan.Filter(
+                        new Plan.Filter(filter.input(), Expressions.combineConjuncts(equalities)),
+                        Expressions.combineConjuncts(others));
     }
 
     /** @param isCondition whether NULL has the same effect as FALSE */

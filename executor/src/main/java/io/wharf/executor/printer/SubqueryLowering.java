@@ -2,6 +2,7 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.executor.local.LiveSymbols;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
@@ -30,7 +31,8 @@ final class SubqueryLowering {
 
     private SubqueryLowering() {}
 
-    static Plan rewritePlan(Plan plan) {
+    static Plan rewritePlan(Plan original) {
+        Plan plan = removeUnusedSubqueries(original);
         SubqueryLowering lowering = new SubqueryLowering();
         Plans.forEachNode(plan, node -> {
             if (node instanceof Plan.With with) {
@@ -47,6 +49,29 @@ final class SubqueryLowering {
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
         Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(joined), lowering::lowerArray);
         return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);
+    }
+
+    /** DuckDB runs the subquery of an output that nothing reads, and raises its errors. PostgreSQL does not. */
+    private static Plan removeUnusedSubqueries(Plan plan) {
+        Set<Symbol> liveSymbols = LiveSymbols.findLiveSymbols(plan);
+        return Plans.rewrite(
+                plan,
+                node -> node instanceof Plan.Project(Plan input, List<Plan.Assignment> assignments)
+                        ? new Plan.Project(
+                                input,
+                                assignments.stream()
+                                        .map(assignment -> liveSymbols.contains(assignment.symbol())
+                                                        || !JoinLowering.hasSubquery(assignment.expression())
+                                                ? assignment
+                                                : new Plan.Assignment(
+                                                        assignment.symbol(),
+                                                        new Expression.Constant(
+                                                                assignment
+                                                                        .symbol()
+                                                                        .type(),
+                                                                null)))
+                                        .toList())
+                        : node);
     }
 
     private Symbol createSymbol(SqlType type) {

@@ -1,6 +1,5 @@
 package io.wharf.sql.ast;
 
-import com.google.common.hash.HashCode;
 import io.wharf.data.SqlType;
 import java.math.BigDecimal;
 import java.util.List;
@@ -67,16 +66,7 @@ public sealed interface ExpressionSyntax {
         ARRAY
     }
 
-    /** {@code tokenDigest} is equal for subqueries that are spelled alike, and null for a generated one. */
-    record Subquery(
-            SubqueryKind kind,
-            QuerySyntax query,
-            int offset,
-            @Nullable HashCode tokenDigest) implements ExpressionSyntax {
-        public Subquery(SubqueryKind kind, QuerySyntax query, int offset) {
-            this(kind, query, offset, null);
-        }
-    }
+    record Subquery(SubqueryKind kind, QuerySyntax query, int offset) implements ExpressionSyntax {}
 
     /** One column of the subquery in {@code SET (a, b) = (SELECT ...)}. */
     record SubqueryColumn(QuerySyntax query, int columnIndex, int columnCount, int offset)

@@ -389,10 +389,11 @@ final class ExpressionBinder {
     }
 
     private Expression bindSubquery(ExpressionSyntax.Subquery subquery) {
-        Expression bound = createSubquery(subquery);
         boolean mayBeKey = clause.aggregation() != null
                 || Set.of("GROUP BY", Aggregation.ARGUMENT_CLAUSE).contains(clause.name());
-        return mayBeKey ? context.getRepeatedSubqueries().internSubquery(subquery, scope, bound) : bound;
+        return mayBeKey
+                ? context.getRepeatedSubqueries().internSubquery(scope, () -> createSubquery(subquery))
+                : createSubquery(subquery);
     }
 
     private Expression createSubquery(ExpressionSyntax.Subquery subquery) {

@@ -40,6 +40,7 @@ final class SelectBinder {
         this.aggregation = new Aggregation(context, source.namespace(), source.plan());
         this.windows = new Windows(context, select.windows());
         this.setCalls = new SetReturningCalls(context);
+        context.getRepeatedSubqueries().recordRelationNames(source.namespace());
         this.binder = new ExpressionBinder(
                 context,
                 outer.createChild(source.namespace()),

@@ -56,15 +56,12 @@ public final class JsonbFunctions {
         defineEdit(
                 registry,
                 "#-(jsonb, text[]) -> jsonb",
-                (root, call) -> editPath(checkContainer(root), call.getList(1), null, false));
+                (root, call) -> editDocument(root, call.getList(1), null, false));
         defineEdit(
                 registry,
                 "jsonb_set(jsonb, text[], jsonb, bool?) -> jsonb",
-                (root, call) -> editPath(
-                        checkContainer(root),
-                        call.getList(1),
-                        parseArgument(call, 2),
-                        call.size() < 4 || call.getBoolean(3)));
+                (root, call) -> editDocument(
+                        root, call.getList(1), parseArgument(call, 2), call.size() < 4 || call.getBoolean(3)));
         defineEdit(registry, "jsonb_strip_nulls(jsonb) -> jsonb", (root, _) -> removeNullMembers(root));
     }
 
@@ -209,6 +206,13 @@ public final class JsonbFunctions {
             object.removeIf(JsonNode::isNull);
         }
         node.forEach(JsonbFunctions::removeNullMembers);
+    }
+
+    /** PostgreSQL does not validate {@code path} if the document is empty and nothing can be added. */
+    private static void editDocument(JsonNode root, List<?> path, @Nullable JsonNode value, boolean createsMissing) {
+        if (!checkContainer(root).isEmpty() || createsMissing) {
+            editPath(root, path, value, createsMissing);
+        }
     }
 
     /** Replaces the value at {@code path}, or removes it if {@code value} is null. */

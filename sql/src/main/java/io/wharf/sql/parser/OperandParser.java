@@ -5,7 +5,6 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
 import io.wharf.sql.ast.ExpressionSyntax.SubqueryKind;
 import io.wharf.sql.ast.QualifiedName;
-import io.wharf.sql.ast.QuerySyntax;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,9 +95,7 @@ final class OperandParser {
     }
 
     ExpressionSyntax parseSubquery(SubqueryKind kind, int offset) {
-        int startIndex = tokens.getIndex();
-        QuerySyntax query = tokens.parseParenthesized(queries::parseQuery);
-        return new ExpressionSyntax.Subquery(kind, query, offset, tokens.digestTokensSince(startIndex));
+        return new ExpressionSyntax.Subquery(kind, tokens.parseParenthesized(queries::parseQuery), offset);
     }
 
     private ExpressionSyntax parseKeywordOrName(int offset) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses the columns and constraints of CREATE TABLE and the actions of ALTER TABLE. */
 final class TableElementParser {
     private static final Set<String> CONSTRAINT_KEYWORDS =
-            Set.of("constraint", "primary", "unique", "check", "foreign");
+            Set.of("constraint", "primary", "unique", "check", "foreign", "not");
 
     private static final Set<String> LIKE_PROPERTIES =
             Set.of("defaults", "indexes", "constraints", "identity", "comments");
@@ -80,7 +80,14 @@ final class TableElementParser {
         SchemaSyntax.CheckElement check =
                 new SchemaSyntax.CheckElement(name, expressions.parseExpression(), tokens.getTextSince(offset), offset);
         tokens.expect(")");
+        rejectConstraintOptions();
         return check;
+    }
+
+    private void rejectConstraintOptions() {
+        if (tokens.isAt("no", "inherit") || tokens.isAt("not", "enforced") || tokens.isAt("enforced")) {
+            throw tokens.createUnsupported("NO INHERIT, ENFORCED or NOT ENFORCED on a constraint");
+        }
     }
 
     private void parseConstraintSuffix() {
@@ -126,6 +133,7 @@ final class TableElementParser {
             } else if (identity == null && tokens.accept("generated")) {
                 identity = new IdentityParser(tokens).parseIdentityClause();
             } else if (tokens.accept("not", "null")) {
+                rejectConstraintOptions();
                 notNull = true;
                 notNullName = notNullName == null ? constraintName : notNullName;
             } else if (tokens.accept("null")) {

@@ -1,15 +1,11 @@
 package io.wharf.sql.parser;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.LiteralRows;
 import io.wharf.sql.ast.QualifiedName;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -77,18 +73,6 @@ final class TokenStream {
     /** Returns the source from {@code startOffset} through the last consumed token. */
     String getTextSince(int startOffset) {
         return source.substring(startOffset, getEndOffset());
-    }
-
-    /** Returns a digest of the consumed tokens from {@code startIndex}, without their offsets. */
-    HashCode digestTokensSince(int startIndex) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        for (Token token : Arrays.asList(tokens).subList(startIndex, index)) {
-            String text = token.kind() == TokenKind.LITERAL_ROWS
-                    ? source.substring(token.offset(), token.endOffset())
-                    : token.number() + " " + token.text();
-            hasher.putUnencodedChars(token.kind().name()).putInt(text.length()).putUnencodedChars(text);
-        }
-        return hasher.hash();
     }
 
     boolean isAt(String expected) {
