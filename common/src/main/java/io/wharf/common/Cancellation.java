@@ -1,7 +1,10 @@
 package io.wharf.common;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets one thread cancel the statement that another thread runs. One instance serves one statement. */
@@ -11,6 +14,8 @@ public final class Cancellation {
         @Override
         void close();
     }
+
+    private static final ScopedValue<Cancellation> CURRENT = ScopedValue.newInstance();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable WharfException reason;
@@ -29,6 +34,24 @@ public final class Cancellation {
         WharfException currentReason = reason;
         if (currentReason != null) {
             throw currentReason;
+        }
+    }
+
+    /** Runs {@code work}, whose calls of {@link #awaitCancellably} end when this statement is cancelled. */
+    public <T> T runWithCancellableWaits(Supplier<T> work) {
+        return ScopedValue.where(CURRENT, this).call(work::get);
+    }
+
+    /** Waits for {@code future}, which must be safe to abandon, unless the enclosing {@link #runWithCancellableWaits} is cancelled first. */
+    public static <T> T awaitCancellably(CompletableFuture<T> future) {
+        if (!CURRENT.isBound()) {
+            return FutureResults.awaitResult(future);
+        }
+        Cancellation cancellation = CURRENT.get();
+        CompletableFuture<T> result = future.copy();
+        try (var _ = cancellation.addListener(
+                () -> result.completeExceptionally(Objects.requireNonNull(cancellation.reason)))) {
+            return FutureResults.awaitResult(result);
         }
     }
 

@@ -40,6 +40,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,10 @@ final class TestCluster implements AutoCloseable {
 
     private volatile boolean storageAvailable = true;
     private volatile boolean pushesEnabled = true;
+
+    /** Each upload of a data file waits for this future. */
+    volatile CompletableFuture<Void> uploadRelease = CompletableFuture.completedFuture(null);
+
     private final ObjectStore store = Reflection.newProxy(ObjectStore.class, new InvocationHandler() {
         private final ObjectStore delegate = new InMemoryObjectStore();
 
@@ -59,6 +64,9 @@ final class TestCluster implements AutoCloseable {
         public Object invoke(Object proxy, Method method, Object[] arguments) throws ReflectiveOperationException {
             if (!storageAvailable) {
                 throw new StoreUnavailableException("injected outage", null);
+            }
+            if (method.getName().startsWith("put") && arguments[0].toString().endsWith(".parquet")) {
+                uploadRelease.join();
             }
             return method.invoke(delegate, arguments);
         }

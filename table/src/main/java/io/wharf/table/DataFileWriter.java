@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -91,7 +92,7 @@ final class DataFileWriter implements AutoCloseable {
     /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
     List<DataFileDescriptor> finishFiles() {
         endFile();
-        return files.stream().map(FutureResults::awaitResult).toList();
+        return files.stream().map(Cancellation::awaitCancellably).toList();
     }
 
     /** Abandons the files that no worker has started. Garbage collection deletes those that were uploaded. */

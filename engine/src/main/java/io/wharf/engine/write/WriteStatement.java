@@ -221,7 +221,7 @@ public final class WriteStatement {
         try {
             scope.getCancellation().throwIfCancelled();
             plan = scope.bindPlan(workspace.getSnapshot().getCatalog());
-            return runPlan(workspace, null);
+            return scope.getCancellation().runWithCancellableWaits(() -> runPlan(workspace, null));
         } catch (WharfException e) {
             lastError = e;
             throw e;
