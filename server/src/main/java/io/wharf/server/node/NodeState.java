@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of a node process. A node reports the first six itself. */
 public enum NodeState {
     STARTING("it is starting. If this lasts, its log says what it waits for"),
-    RECOVERING("it does not vote until it has caught up with its peers. Start the other storage nodes"),
+    RECOVERING("it has not caught up with its peers or verified its disk. Start the other storage nodes"),
     UNAVAILABLE("storage does not answer it, so it refuses statements. Check the storage nodes and its network"),
     DEGRADED(
             "it cannot write to its directory, so other nodes flush in its place. Free space on its disk, or repair it"),
