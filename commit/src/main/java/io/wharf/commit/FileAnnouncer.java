@@ -22,6 +22,7 @@ final class FileAnnouncer {
     private final NodeServices node;
     private final Set<String> announcedKeys = new HashSet<>();
     private CompletableFuture<?> announcement = CompletableFuture.allOf();
+    private long checkedAtNanos = System.nanoTime();
 
     FileAnnouncer(OwnerClient ownerClient, NodeServices node) {
         this.ownerClient = ownerClient;
@@ -60,6 +61,12 @@ final class FileAnnouncer {
             Uninterruptibles.getUninterruptibly(announcement, timeout);
             return true;
         } catch (TimeoutException exception) {
+            // The commit is not sent yet, so it must not wait for a silent owner's successor.
+            if (System.nanoTime() - checkedAtNanos
+                    >= node.getOptions().heartbeatInterval().toNanos()) {
+                ownerClient.checkNotSilent();
+                checkedAtNanos = System.nanoTime();
+            }
             return false;
         } catch (ExecutionException exception) {
             throw exception.getCause() instanceof RuntimeException cause ? cause : new CompletionException(exception);

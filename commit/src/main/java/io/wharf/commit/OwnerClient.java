@@ -81,6 +81,13 @@ final class OwnerClient {
         }
     }
 
+    /** Throws 57P03 if the current owner does not answer a ping. */
+    void checkNotSilent() {
+        if (findLease().filter(this::isSilent).isPresent()) {
+            throw createUnavailable(NOT_DELIVERED.getMessage());
+        }
+    }
+
     /** Sends {@code request} to the current owner once, and ignores the response. */
     void sendNotification(OwnerRequest.Builder request) {
         findLease().ifPresent(lease -> {

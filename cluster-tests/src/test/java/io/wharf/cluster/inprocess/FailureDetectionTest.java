@@ -14,6 +14,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.PeerInterceptor;
 import io.wharf.commit.node.PeerMethod;
+import io.wharf.common.SqlState;
 import io.wharf.common.rpc.RpcException;
 import io.wharf.common.rpc.RpcTransport;
 import java.time.Duration;
@@ -110,6 +111,27 @@ class FailureDetectionTest extends InProcessCluster {
                                 firewall))) {
             waitUntil(() -> callCount.get() > 20);
             assertThat(readLease(DATABASE).epoch()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void refusesABulkWriteWhoseOwnerFallsSilentDuringItsAnnouncement() {
+        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(2), TIMEOUT));
+        startNode("ingest-0").createCounters(DATABASE);
+        CounterTable counters = startNode("etl-0").openCounters(DATABASE);
+        CompletableFuture<ByteString> response = new CompletableFuture<>();
+        network.injectOnce("etl-0", _ -> {
+            network.isolateNode("ingest-0");
+            return response;
+        });
+
+        CompletableFuture<Long> commit = runInBackground(() -> counters.putRange(0, CounterTable.BULK_ROW_COUNT, 1));
+
+        try {
+            waitUntil(commit::isDone);
+            assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> getResult(commit));
+        } finally {
+            response.complete(ByteString.EMPTY);
         }
     }
 

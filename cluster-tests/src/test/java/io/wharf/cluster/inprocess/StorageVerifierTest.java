@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.cluster.harness.KnownIssue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +34,18 @@ class StorageVerifierTest extends InProcessCluster {
         store.putObject(key, content.substring(0, content.size() / 2));
 
         assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the problems after a counter was deleted")
+    void reportsADeletedCounter() {
+        CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
+        assertThat(counters.database.takeCounterNumber(1)).isZero();
+        store.deleteObject(openLog(counters).getCounterPrefix() + 1);
+
+        assertThat(verifyStorage().problems())
+                .as("the problems after a counter was deleted")
+                .isNotEmpty();
     }
 
     private void awaitCheckpoint(CounterTable counters, long version) {

@@ -7,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +39,24 @@ class InterruptedCommandTest {
             }
 
             assertThat(status.get().get("databases").findValuesAsText("name")).containsExactly("wharf");
+        }
+    }
+
+    @Test
+    void aStorageNodeWhosePortIsTakenIsNotAdded(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            ClusterLayout layout = cluster.readLayout();
+            int port = IntStream.iterate(layout.getNode("storage-2").rpcPort(), candidate -> candidate + 1)
+                    .filter(candidate -> layout.nodes().stream()
+                            .noneMatch(node -> node.rpcPort() == candidate || node.httpPort() == candidate))
+                    .findFirst()
+                    .orElseThrow();
+
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                assertThatThrownBy(() -> cluster.runWharf("cluster", "add-node", "storage"))
+                        .hasMessageContaining("is not available");
+            }
+            assertThat(cluster.readLayout()).isEqualTo(layout);
         }
     }
 

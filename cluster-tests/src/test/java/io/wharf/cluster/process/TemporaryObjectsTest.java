@@ -1,8 +1,10 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +12,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TemporaryObjectsTest {
+    @Test
+    @KnownIssue(failurePattern = "cannot drop")
+    void theObjectsOfANodeThatStaysDownAreDropped(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest", "etl");
+                var crashed = cluster.openConnection("etl-0")) {
+            TestCluster.executeSql(
+                    crashed, "CREATE TABLE orders (id int); CREATE TEMPORARY VIEW recent AS TABLE orders");
+            cluster.killNode("etl-0");
+            Thread.sleep(Duration.ofSeconds(5));
+
+            assertThatCode(() -> cluster.executeSql("ingest-0", "DROP TABLE orders"))
+                    .doesNotThrowAnyException();
+        }
+    }
+
     @Test
     void onlyTheObjectsOfACrashedProcessAreDropped(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "etl");

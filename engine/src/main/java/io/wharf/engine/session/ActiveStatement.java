@@ -32,6 +32,9 @@ final class ActiveStatement {
     private volatile long idleStartNanos = System.nanoTime();
     private @Nullable ScheduledFuture<?> timeout;
 
+    /** The part of the next statement's timeout that parsing and binding have used. */
+    private long preparationNanos;
+
     ActiveStatement(ScheduledExecutorService timer) {
         this.timer = timer;
     }
@@ -50,9 +53,12 @@ final class ActiveStatement {
     private void startTimeout(StatementRun newRun) {
         long timeoutMillis = newRun.getSettingValues().getStatementTimeoutMillis();
         if (timeoutMillis > 0) {
-            timeout =
-                    timer.schedule(() -> cancelRun(newRun, "statement timeout"), timeoutMillis, TimeUnit.MILLISECONDS);
+            timeout = timer.schedule(
+                    () -> cancelRun(newRun, "statement timeout"),
+                    TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - preparationNanos,
+                    TimeUnit.NANOSECONDS);
         }
+        preparationNanos = 0;
     }
 
     /** Makes a cancellation apply also to {@code earlierRun}, which is catching up. Throws if the active statement is cancelled. */
@@ -77,6 +83,7 @@ final class ActiveStatement {
     void finishRequest() {
         deactivateRun();
         idleStartNanos = System.nanoTime();
+        preparationNanos = 0;
         requestState.set(RequestState.IDLE);
     }
 
@@ -102,6 +109,17 @@ final class ActiveStatement {
                     }
                 },
                 work);
+    }
+
+    /** Like {@link #runPreparation}, but the time also counts toward the timeout of the next statement that runs. */
+    <T> T prepareNextRun(long timeoutMillis, Supplier<T> work) {
+        if (timeoutMillis == 0) {
+            return runPreparation(0, work);
+        }
+        long startNanos = System.nanoTime();
+        T result = runPreparation(Math.max(1, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(preparationNanos)), work);
+        preparationNanos += System.nanoTime() - startNanos;
+        return result;
     }
 
     void deactivateRun() {

@@ -4,12 +4,17 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.parser.ParsedStatement;
 import io.wharf.store.StoreUnavailableException;
+import java.lang.annotation.Retention;
+import java.sql.PreparedStatement;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
@@ -212,6 +217,6 @@ public final class Session implements SqlSession {
     }
 
     private <T> T runPreparation(Supplier<T> work) {
-        return state.activeStatement.runPreparation(state.settings.getValues().getStatementTimeoutMillis(), work);
+        return state.activeStatement.prepareNextRun(state.settings.getValues().getStatementTimeoutMillis(), work);
     }
 }

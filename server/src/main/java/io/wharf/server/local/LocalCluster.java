@@ -1,6 +1,5 @@
 package io.wharf.server.local;
 
-import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Role;
@@ -16,6 +15,7 @@ import io.wharf.server.node.NodeState;
 import io.wharf.server.node.Polling;
 import io.wharf.server.node.StorageNodes;
 import io.wharf.server.node.StoreConnection;
+import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -58,15 +58,20 @@ public final class LocalCluster {
             }
             new NodeLauncher(directory).startNodes(directory.readLayout().nodes(), Set.of(NodeState.UP));
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
-                Catalog catalog = connection.openCatalog();
-                if (!Polling.waitUntil(
-                        () -> ClusterStatus.readStatus(catalog).databases().stream()
-                                .allMatch(ClusterStatus.DatabaseStatus::writable),
-                        OWNERSHIP_TIMEOUT)) {
+                if (!Polling.waitUntil(() -> areDatabasesWritable(connection), OWNERSHIP_TIMEOUT)) {
                     throw new UsageException("the nodes are running, but a database has no owner after "
                             + OWNERSHIP_TIMEOUT.toSeconds() + " s");
                 }
             }
+        }
+    }
+
+    private static boolean areDatabasesWritable(StoreConnection connection) {
+        try {
+            return ClusterStatus.readStatus(connection.openCatalog()).databases().stream()
+                    .allMatch(ClusterStatus.DatabaseStatus::writable);
+        } catch (StoreUnavailableException _) {
+            return false;
         }
     }
 
@@ -172,6 +177,9 @@ public final class LocalCluster {
             List<LocalNode> existingNodes = layout.listGroupNodes(Configuration.STORAGE_GROUP);
             if (existingNodes.getLast().parseIndex() < newIndex) {
                 layout = layout.growGroups(Map.of(Configuration.STORAGE_GROUP, existingNodes.size() + 1), newIndex);
+                // Once it is in the layout, the node must start before it can be removed.
+                NodeLauncher.checkPortsFree(
+                        layout.listGroupNodes(Configuration.STORAGE_GROUP).getLast());
                 directory.writeCluster(layout, directory.readConfiguration());
             }
             LocalNode node = layout.listGroupNodes(Configuration.STORAGE_GROUP).getLast();

@@ -174,7 +174,7 @@ final class NodeLauncher {
         return arguments;
     }
 
-    private static void checkPortsFree(LocalNode node) {
+    static void checkPortsFree(LocalNode node) {
         for (int port : node.listPorts()) {
             try (ServerSocket socket = new ServerSocket()) {
                 socket.setReuseAddress(true);
