@@ -49,6 +49,15 @@ class PrivilegeCoverageTest extends AccessTestBase {
     }
 
     @Test
+    void revocationWithoutEffectDoesNotBlockDropRole() {
+        local.execute(expandNames("CREATE ROLE :third"));
+        local.execute(expandNames(
+                "ALTER DEFAULT PRIVILEGES FOR ROLE :third IN SCHEMA public REVOKE ALL ON TABLES FROM :third"));
+        assertThat(local.query("SELECT oid FROM pg_default_acl")).isEmpty();
+        local.execute(expandNames("DROP ROLE :third"));
+    }
+
+    @Test
     void argumentsCannotReadViews() {
         local.execute("CREATE VIEW constants AS SELECT 'pepper' AS salt");
         first.execute("PREPARE echo(text) AS SELECT $1");

@@ -75,9 +75,11 @@ final class AccessEditPlanner {
         }
         List<SchemaChange> changes = new ArrayList<>();
         updatedLists.forEach((key, list) -> {
-            boolean removed = key instanceof AccessKey.DefaultPrivileges
+            // The defaults of one schema only add privileges.
+            boolean removed = key instanceof AccessKey.DefaultPrivileges defaults
                     && list.privilegesByGrantee().isEmpty()
-                    && list.revokedOwnerPrivileges().isEmpty();
+                    && (defaults.schemaName() != null
+                            || list.revokedOwnerPrivileges().isEmpty());
             changes.add(new SchemaChange.ReplaceAccessList(
                     key, catalog.getAccessLists().get(key), removed ? null : list));
         });
