@@ -35,6 +35,13 @@ class RequestStateTest extends EngineTestBase {
     }
 
     @Test
+    void cursorUsesCurrentTimeout() {
+        local.execute("BEGIN; DECLARE c CURSOR FOR SELECT g, md5(g::text) FROM generate_series(1, 30000000) g");
+        local.execute("SET LOCAL statement_timeout = '200ms'");
+        local.expectError("MOVE ALL c", "57014");
+    }
+
+    @Test
     void savepointBoundsTransactionMode() {
         local.execute("BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s; DELETE FROM accounts; COMMIT");
         local.expectError("BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE", "25001");

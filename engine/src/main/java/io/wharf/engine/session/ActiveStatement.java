@@ -51,7 +51,7 @@ final class ActiveStatement {
     }
 
     private void startTimeout(StatementRun newRun) {
-        long timeoutMillis = newRun.getSettingValues().getStatementTimeoutMillis();
+        long timeoutMillis = newRun.getCurrentTimeoutMillis();
         if (timeoutMillis > 0) {
             timeout = timer.schedule(
                     () -> cancelRun(newRun, "statement timeout"),

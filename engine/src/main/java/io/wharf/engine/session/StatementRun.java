@@ -104,6 +104,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 && session.isOwnTemporarySchema(write.table().schemaName());
     }
 
+    /** Returns the session's statement_timeout, which may have changed since a cursor was declared. */
+    long getCurrentTimeoutMillis() {
+        return session.settings.getValues().getStatementTimeoutMillis();
+    }
+
     SettingValues getSettingValues() {
         return context.getSettingValues();
     }
