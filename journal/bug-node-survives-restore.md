@@ -12,6 +12,8 @@ restored log, so no fence stopped it.
 restore lasts at least that long. A restored cluster has its own key prefix and its own secret between compute nodes. The identity also marks
 an incomplete restore, which compute nodes refuse, and fences a paused restore that a second one has replaced.
 
+A model-run tester of the fix deleted the identity of a restored cluster, which then started empty. Storage with restored objects is now refused for a new cluster.
+
 **Rejected.** An id in the topology alone stops the old process too late: a put or delete that the SDK repeats after a pause would still reach the
 restored objects. Reading the id after each commit would double the commit's latency. New database ids would need every stored key rewritten.
 

@@ -19,6 +19,8 @@ public record ClusterIdentity(String id, State state) {
     /** The prefix of the manifests in a location of backups. */
     public static final String BACKUP_PREFIX = "backups/";
 
+    private static final String RESTORED_PREFIX = "restored/";
+
     public enum State {
         CREATED,
         RESTORING,
@@ -40,6 +42,12 @@ public record ClusterIdentity(String id, State state) {
     static void createIfAbsent(ObjectStore storage) {
         if (!holdsCluster(storage)) {
             checkNoBackups(storage);
+            if (!storage.listObjects(RESTORED_PREFIX, "", 1).objects().isEmpty()) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "the storage has a cluster's objects under %s, but %s is missing; restore a backup, or use empty storage"
+                                .formatted(RESTORED_PREFIX, KEY));
+            }
         }
         if (findIdentity(storage).isEmpty()) {
             var _ = storage.putObjectIfAbsent(KEY, JsonObjects.encodeValue(drawIdentity(State.CREATED)));
@@ -79,7 +87,7 @@ public record ClusterIdentity(String id, State state) {
 
     /** Returns the prefix of all keys of the cluster but {@link #KEY}. */
     public String getKeyPrefix() {
-        return state == State.CREATED ? "" : "restored/" + id + "/";
+        return state == State.CREATED ? "" : RESTORED_PREFIX + id + "/";
     }
 
     private static ClusterIdentity drawIdentity(State state) {

@@ -46,6 +46,17 @@ class ClusterStoreTest {
     }
 
     @Test
+    void aRestoredClusterWithoutItsIdentityIsNotTakenForEmptyStorage() {
+        ClusterIdentity identity = ClusterIdentity.beginRestore(storage);
+        assertThat(new ClusterStore(storage, identity, ticker).putObjectIfAbsent("file", CONTENT))
+                .isPresent();
+        identity.finishRestore(storage);
+        storage.deleteObject(ClusterIdentity.KEY);
+
+        assertThatThrownBy(() -> ClusterStore.openOrCreate(storage)).hasMessageContaining("is missing");
+    }
+
+    @Test
     void anIncompleteRestoreCannotBeOpenedAndIsReplacedByTheNextOne() {
         ClusterIdentity first = ClusterIdentity.beginRestore(storage);
         assertThat(new ClusterStore(storage, first, ticker).putObjectIfAbsent("file", CONTENT))
