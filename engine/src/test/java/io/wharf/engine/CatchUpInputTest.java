@@ -126,6 +126,15 @@ class CatchUpInputTest extends AccessTestBase {
     }
 
     @Test
+    void commitWithoutLogUsesCurrentMemberships() {
+        local.execute(expandNames("CREATE USER :third; GRANT :first TO :third; GRANT ALL ON accounts TO :first"));
+        TestSession member = openSession(0, expandNames(":third"));
+        member.execute("BEGIN; UPDATE accounts SET balance = 0; SAVEPOINT s; ROLLBACK TO s");
+        local.execute(expandNames("REVOKE :first FROM :third"));
+        member.expectError("COMMIT", "42501");
+    }
+
+    @Test
     void withheldQueryUsesCurrentMemberships() {
         local.execute("CREATE TABLE secrets (id int)");
         local.execute(

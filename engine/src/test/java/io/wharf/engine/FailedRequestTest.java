@@ -62,6 +62,18 @@ class FailedRequestTest extends AccessTestBase {
         assertThat(local.execute(expandNames("DROP ROLE :third")).tag()).isEqualTo("DROP ROLE");
     }
 
+    @Test
+    void invalidChangeOfRolesOrDatabaseFailsBeforeRowsCommit() {
+        local.expectError(
+                expandNames("ALTER DATABASE :database SET owner_group = 'missing'; DELETE FROM accounts"), "42704");
+        assertThat(readAccounts()).hasSize(2);
+        remote.executeWithoutSync(expandNames("CREATE ROLE :third"));
+        remote.executeWithoutSync("DELETE FROM accounts");
+        local.execute(expandNames("CREATE ROLE :third"));
+        TestSession.expectError(remote::sync, "42710");
+        assertThat(readAccounts()).hasSize(2);
+    }
+
     private String describeCluster() {
         return local.query("SELECT rolname, rolsuper FROM pg_roles ORDER BY 1").toString()
                 + local.query("SELECT datname, datdba FROM pg_database ORDER BY 1")

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
@@ -131,9 +132,17 @@ final class ClusterCommands {
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {
         Principal user = session.access.getCurrentPrincipal();
-        user.requireOwnership(
-                GrantEditor.resolveDatabase(session.services.catalog().readTopology(), command.databaseName()));
+        Topology topology = session.services.catalog().readTopology();
+        user.requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
         user.requireGroupUsage(command.groupName());
+        if (NodeChooser.createForGroup(command.groupName())
+                .chooseNode(
+                        topology, topology.findDatabase(command.databaseName()).orElseThrow())
+                .isEmpty()) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "compute group \"%s\" has no running node".formatted(command.groupName()));
+        }
         session.databaseChanges.add(() -> commitService.setOwnerGroup(command.databaseName(), command.groupName()));
     }
 

@@ -177,8 +177,8 @@ final class SessionState implements TransactionManager.Listener {
         cursors.prepareCommit();
         commitDrops.dropTables();
         if (transactions.getTransaction().hasChanges()) {
-            // It throws if the role may no longer use the session.
-            var _ = access.getPrincipal();
+            // It throws if the role may no longer use the session, or a change of roles has become invalid.
+            var _ = policies.hasChanges() ? access.getCurrentPrincipal() : access.getPrincipal();
         }
     }
 

@@ -69,6 +69,9 @@ public final class Transaction {
     /** By table id, the committed version that the transaction first read. */
     private final Map<Long, TableVersion> firstReadVersions = new HashMap<>(0);
 
+    /** One write for each distinct set of privileges, also after the log is disabled. */
+    private final Map<List<?>, Runnable> roleChecks = new HashMap<>(0);
+
     private final TransactionLog log = new TransactionLog();
     private boolean inBlock;
     private boolean hasBulkWrite;
@@ -254,6 +257,7 @@ public final class Transaction {
                             || sharesSnapshotWithWrites(endsTransaction));
             // The run may have bound another plan.
             disableCatchUpForSettings(statement);
+            roleChecks.putIfAbsent(describeAccess(statement.getPlan()), statement.getRoleCheck());
             log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
             hasBulkWrite |= !statement.isSmall()
                     && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
@@ -295,6 +299,16 @@ public final class Transaction {
         }
     }
 
+    private static List<?> describeAccess(BoundPlan plan) {
+        return plan.getCommand() instanceof Write write
+                ? List.of(
+                        write.kind(),
+                        write.repeatPolicy(),
+                        write.table().id(),
+                        plan.getBoundStatement().readTableIds())
+                : List.of(plan);
+    }
+
     /** Later statements keep the settings with which they started, so another run could not pass a new value to them. */
     private void disableCatchUpForSettings(WriteStatement statement) {
         if (statement.getPlan().getQueries().changesSettings()) {
@@ -327,7 +341,7 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
-        log.getWrites().forEach(WriteStatement::checkCurrentRoles);
+        roleChecks.values().forEach(Runnable::run);
         if (!hasBulkWrite && workspace.isBulk()) {
             // While its files are announced, the transaction may run again on this node's head.
             database.confirmHead();
@@ -361,6 +375,7 @@ public final class Transaction {
         log.disableLog("has ended");
         firstReadVersions.clear();
         savedChanges.clear();
+        roleChecks.clear();
         olderSnapshots.releasePins();
         if (pin != null) {
             pin.close();

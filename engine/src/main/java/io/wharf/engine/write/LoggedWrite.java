@@ -91,7 +91,7 @@ public final class LoggedWrite implements LoggedStatement {
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
         statement.resumeStatement();
-        statement.checkCurrentRoles();
+        statement.getScope().checkCurrentRoles();
         boolean rebound =
                 catalogChanged && statement.rebindPlan(before.getSnapshot().getCatalog());
         Command command = statement.getPlan().getCommand();

@@ -203,9 +203,9 @@ public final class WriteStatement {
         scope.resumeStatement();
     }
 
-    /** See {@link StatementScope#checkCurrentRoles}. */
-    public void checkCurrentRoles() {
-        scope.checkCurrentRoles();
+    /** Returns {@link StatementScope#checkCurrentRoles} without a reference to the statement's rows. */
+    public Runnable getRoleCheck() {
+        return scope::checkCurrentRoles;
     }
 
     boolean isReported() {
