@@ -15,4 +15,5 @@ pins and permits after any Error. `ArrayLengths` refuses a vector or buffer of o
 
 **Cost.** An exhausted heap now disconnects all sessions of the node, where it often failed only one statement. A local cluster does not restart the node.
 
-**Test.** `FatalErrorTest`.
+**Test.** `FatalErrorTest`. On a real cluster, large messages exhausted the heap of the maintenance node and then of the owner. Each exited, and a third node continued
+to ingest, with all 540,000 rows present.

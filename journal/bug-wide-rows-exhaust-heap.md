@@ -1,6 +1,6 @@
 # Keyed statements on wide rows ended their node
 
-**Found by** a model-run tester of the SQL fixes. The developer found the other forms.
+**Found by** a model-run tester of the SQL fixes. The developer found the other forms by reading.
 
 **Symptoms.** With a heap of 1 GiB, an `UPDATE`, upsert or `SELECT FOR UPDATE` of 10,000 listed keys with rows of 24 kB ran out of heap. The same rows by range worked.
 
