@@ -59,9 +59,12 @@ public final class ShardLayout {
         return map.getVersion();
     }
 
-    /** Returns the cluster id for the next version of the map. */
-    public long getOrDrawClusterId(Environment environment) {
-        return map.getClusterId() != 0 ? map.getClusterId() : environment.drawRandomLong() | 1;
+    /** Returns {@code nextMap}, with a new cluster id unless it has one. */
+    public static ShardMap buildWithClusterId(ShardMap.Builder nextMap, Environment environment) {
+        if (nextMap.getClusterId() == 0) {
+            nextMap.setClusterId(environment.drawRandomLong() | 1).setClusterIdPending(true);
+        }
+        return nextMap.build();
     }
 
     public int getSlotCount() {

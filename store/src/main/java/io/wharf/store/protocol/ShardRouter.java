@@ -263,9 +263,9 @@ public final class ShardRouter {
             // A node that was formatted by mistake before being added has the initial map of another cluster.
             return node < ShardLayout.REPLICA_COUNT;
         }
-        // Until the id is required, a single node may be the only one that has learned it.
+        // While the id is pending, a single node may be the only one that has learned it.
         boolean continuesMap =
-                current != null && (current.layout().getMap().getClusterId() != 0 || !map.getClusterIdRequired());
+                current != null && (current.layout().getMap().getClusterId() != 0 || map.getClusterIdPending());
         return continuesMap
                 || reply.getMapConfirmed()
                 || Collections.frequency(reportedClusterIds.values(), map.getClusterId()) >= 2;

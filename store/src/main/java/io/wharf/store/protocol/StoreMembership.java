@@ -97,14 +97,13 @@ public final class StoreMembership {
             layout.getMap().getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
             nodes.put(index, node);
             ShardMap.Builder map = layout.getMap().toBuilder()
-                    .setClusterId(layout.getOrDrawClusterId(router.getEnvironment()))
                     .setVersion(layout.getVersion() + 1)
                     .clearNodes()
                     .addAllNodes(nodes.values());
             if (layout.findNode(index).isEmpty()) {
                 router.copyConfiguredAddresses(map);
             }
-            if (register.tryWriteMap(map.build())) {
+            if (register.tryWriteMap(ShardLayout.buildWithClusterId(map, router.getEnvironment()))) {
                 return;
             }
         }

@@ -60,9 +60,8 @@ public final class RebalancePlanner {
         }
         return map.build().equals(layout.getMap())
                 ? Optional.empty()
-                : Optional.of(map.setVersion(planner.nextVersion)
-                        .setClusterId(layout.getOrDrawClusterId(router.getEnvironment()))
-                        .build());
+                : Optional.of(
+                        ShardLayout.buildWithClusterId(map.setVersion(planner.nextVersion), router.getEnvironment()));
     }
 
     /** The first change gives every shard a new version, so that a replica without the cluster id is in no later quorum. */
@@ -70,9 +69,10 @@ public final class RebalancePlanner {
         map.getShardsBuilderList().stream()
                 .filter(shard -> shard.getVersion() == ShardLayout.INITIAL_VERSION)
                 .forEach(shard -> shard.setVersion(nextVersion));
-        if (map.getClusterId() != 0 && !map.getClusterIdRequired()) {
-            map.setClusterIdRequired(
-                    layout.listNodes(State.ACTIVE, State.DRAINING).stream().allMatch(this::hasClusterId));
+        if (map.getClusterId() != 0
+                && !map.getClusterIdRequired()
+                && layout.listNodes(State.ACTIVE, State.DRAINING).stream().allMatch(this::hasClusterId)) {
+            map.setClusterIdRequired(true).clearClusterIdPending();
         }
     }
 

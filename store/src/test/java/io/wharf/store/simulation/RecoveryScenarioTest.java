@@ -10,6 +10,8 @@ import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.PaxosObjectStore;
 import io.wharf.store.protocol.ShardLayout;
@@ -17,12 +19,14 @@ import io.wharf.store.protocol.ShardRouter;
 import io.wharf.store.protocol.Shards;
 import io.wharf.store.protocol.StoreMembership;
 import io.wharf.store.protocol.Witnesses;
+import io.wharf.store.replica.NodeReplicas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fixed sequences of faults, after which the store must serve again, or must not. */
@@ -41,8 +46,8 @@ class RecoveryScenarioTest {
     private final EventLoop loop = new EventLoop();
     private final Random random = new Random(0);
     private final List<SimulatedNode> nodes = new ArrayList<>();
-    private final SimulatedNetwork network = new SimulatedNetwork(loop, random, nodes, PlantedBug.NONE);
-    private final FaultInjector faults = new FaultInjector(loop, random, network, nodes, List.of());
+    private SimulatedNetwork network = new SimulatedNetwork(loop, random, nodes, PlantedBug.NONE);
+    private FaultInjector faults = new FaultInjector(loop, random, network, nodes, List.of());
 
     @AfterEach
     void stopNodes() {
@@ -216,6 +221,81 @@ class RecoveryScenarioTest {
             assertThat(readTime).isLessThan(Duration.ofMillis(500));
             advanceTime(Duration.ofSeconds(5));
         }
+    }
+
+    /** Two clients pause between prepare and accept, while all nodes restart and forget their promises. */
+    @ParameterizedTest
+    @CsvSource({"NONE, 1", "NO_FENCE, 2"})
+    void needsTheFenceToCreateAKeyOnce(PlantedBug bug, int expectedCreationCount) {
+        plantBug(bug);
+        startCluster(3, 3, 0);
+        AtomicInteger creationCount = new AtomicInteger();
+        for (int clientNumber : List.of(1, 2)) {
+            SimulatedProcess process = new SimulatedProcess(loop, network, random, CLIENT_HOST);
+            AtomicBoolean isPreparing = new AtomicBoolean();
+            process.startThread(() -> {
+                ObjectStore store = new PaxosObjectStore(
+                        new ShardRouter(process, List.of(0, 1, 2), Duration.ofSeconds(20)), "group");
+                // These writes give the second client the higher ballot.
+                IntStream.range(0, 3 * clientNumber)
+                        .forEach(index -> store.putObject(clientNumber + "-" + index, CONTENT));
+                process.pauseProcess(Duration.ofMillis(1500).toNanos());
+                isPreparing.set(true);
+                store.putObjectIfAbsent("key", CONTENT).ifPresent(_ -> creationCount.incrementAndGet());
+            });
+            awaitCondition(isPreparing::get);
+            advanceTime(Duration.ofMillis(50));
+        }
+
+        IntStream.range(0, 3).forEach(node -> faults.restartNode(node, 0));
+        advanceTime(Duration.ofSeconds(30));
+
+        assertThat(creationCount).hasValue(expectedCreationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, false", "NO_EXCLUSION_CHECK, true"})
+    void needsTheExclusionCheckToCreateAKeyOnce(PlantedBug bug, boolean expectedCreationWithExcludedNode) {
+        plantBug(bug);
+        startCluster(3, 3, 0);
+        cutLinks(List.of(0), List.of(1, 2));
+        awaitCondition(() -> nodes.get(1).isComplete() && nodes.get(2).isComplete());
+        cutLinks(List.of(CLIENT_HOST), List.of(2));
+        assertThat(tryCreateKey("key")).isEqualTo(expectedCreationWithExcludedNode);
+
+        nodes.get(0).crashNode();
+        nodes.get(1).emptyDisk();
+        network.healNetwork();
+        faults.startNode(1);
+
+        assertThat(tryCreateKey("key")).isTrue();
+    }
+
+    @Test
+    void adoptsNoMapOfAnEarlierReleaseFromOneDiskBeforeTheClusterHasAnId() {
+        ShardLayout layout = ShardLayout.createInitial(3);
+        IntStream.range(0, 3).forEach(node -> nodes.add(new SimulatedNode(layout, 0, node, random, PlantedBug.NONE)));
+        ShardMap.Builder foreignMap = layout.getMap().toBuilder().setVersion(2).setClusterId(7);
+        foreignMap.getShardsBuilder(0).setVersion(2);
+        SimulatedDisk disk = nodes.get(0).getDisk();
+        new NodeReplicas(0, disk, disk, 0)
+                .processWrites(List.of(Request.newBuilder()
+                        .setSenderNode(0)
+                        .setAdoptMap(foreignMap)
+                        .build()));
+
+        IntStream.range(0, 3).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(30));
+
+        assertThat(List.of(nodes.get(1).getMap(), nodes.get(2).getMap())).containsOnly(layout.getMap());
+        nodes.get(0).emptyDisk();
+        faults.startNode(0);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+    }
+
+    private void plantBug(PlantedBug bug) {
+        network = new SimulatedNetwork(loop, random, nodes, bug);
+        faults = new FaultInjector(loop, random, network, nodes, List.of());
     }
 
     /** Adds node 3, and returns the voter that crashed in step 2 of the move of a shard that does not hold the map. */

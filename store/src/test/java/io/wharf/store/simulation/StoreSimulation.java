@@ -84,6 +84,11 @@ final class StoreSimulation {
     private int completedOperationCount;
 
     StoreSimulation(long seed, PlantedBug bug) {
+        this(seed, bug, false);
+    }
+
+    /** With {@code hasPartialDiskFaults}, corrupt, foreign and hung disks replace some of the other faults. */
+    StoreSimulation(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
         random = new Random(new SplittableRandom(seed).nextLong());
         initialLayout = ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3);
         latestLayout = initialLayout;
@@ -91,7 +96,7 @@ final class StoreSimulation {
         spareNodeCount = changesNodes ? 1 + random.nextInt(3) : 0;
         network = new SimulatedNetwork(loop, random, nodes, bug);
         faults = new FaultInjector(loop, random, network, nodes, clientProcesses);
-        if (bug == PlantedBug.NONE) {
+        if (hasPartialDiskFaults) {
             faults.enablePartialDiskFaults();
         }
         int witnessCount = bug == PlantedBug.NONE ? (1 + random.nextInt(4)) / 2 : bug.needsWitness() ? 1 : 0;

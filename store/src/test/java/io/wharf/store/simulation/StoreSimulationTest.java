@@ -9,9 +9,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The properties {@code wharf.simulation.seeds} and {@code wharf.simulation.firstSeed} select the seeds. */
 class StoreSimulationTest {
@@ -35,10 +35,11 @@ class StoreSimulationTest {
             127L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
-    private static Summary runSeed(long seed, PlantedBug bug) {
+    private static Summary runSeed(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
         try {
             return CompletableFuture.supplyAsync(
-                            () -> new StoreSimulation(seed, bug).runSimulation(), Thread::startVirtualThread)
+                            () -> new StoreSimulation(seed, bug, hasPartialDiskFaults).runSimulation(),
+                            Thread::startVirtualThread)
                     .join();
         } catch (CompletionException e) {
             throw new AssertionError(
@@ -48,11 +49,12 @@ class StoreSimulationTest {
         }
     }
 
-    @Test
-    void staysLinearizableAndRecovers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysLinearizableAndRecovers(boolean hasPartialDiskFaults) {
         List<Summary> summaries = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> runSeed(seed, PlantedBug.NONE))
+                .mapToObj(seed -> runSeed(seed, PlantedBug.NONE, hasPartialDiskFaults))
                 .toList();
         System.out.printf(
                 "%d seeds: %d operations, %d disk faults, %d restarts under exclusion, %d map changes, %d faults during moves, %d progress checks%n",
@@ -70,9 +72,11 @@ class StoreSimulationTest {
                 .isGreaterThan(20);
     }
 
-    @Test
-    void repeatsRunOfSameSeed() {
-        assertThat(runSeed(7, PlantedBug.NONE)).isEqualTo(runSeed(7, PlantedBug.NONE));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsRunOfSameSeed(boolean hasPartialDiskFaults) {
+        assertThat(runSeed(7, PlantedBug.NONE, hasPartialDiskFaults))
+                .isEqualTo(runSeed(7, PlantedBug.NONE, hasPartialDiskFaults));
     }
 
     @ParameterizedTest
@@ -88,7 +92,7 @@ class StoreSimulationTest {
 
     private static boolean violatesLinearizability(long seed, PlantedBug bug) {
         try {
-            var _ = runSeed(seed, bug);
+            var _ = runSeed(seed, bug, false);
             return false;
         } catch (AssertionError e) {
             return e.getCause() instanceof StoreSimulation.LinearizabilityError;
