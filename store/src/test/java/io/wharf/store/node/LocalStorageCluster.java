@@ -94,8 +94,9 @@ public final class LocalStorageCluster implements AutoCloseable {
 
     /** Returns a client that reaches the initial nodes under addresses that the cluster has never seen. */
     ReplicatedObjectStore createRelocatedClient() throws IOException {
-        InetAddress host = InetAddress.getByAddress(
-                "relocated", InetAddress.getLoopbackAddress().getAddress());
+        // The cluster knows its initial nodes by the name localhost.
+        InetAddress host =
+                InetAddress.getByAddress(InetAddress.getLoopbackAddress().getAddress());
         clients.add(new ReplicatedObjectStore(
                 Maps.transformValues(initialAddresses, address -> new InetSocketAddress(host, address.getPort())),
                 transport,
