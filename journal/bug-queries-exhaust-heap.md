@@ -12,10 +12,14 @@ budget gives 53200. Functions whose result can be far larger than their argument
 them: splits, `array_to_string`, `format`, series, `string_agg`, `jsonb_pretty`, exponents in jsonb and arrays of `char(n)`.
 A pattern may expand to 200,000 elements.
 
+The first version still failed the original case with 53200, because the limit on the size of one array was checked before the
+budget. Its test was too small to reach that limit.
+
 The budget counts allocations, not live memory. A scan is refunded for values of up to 256 bytes after each chunk, so that
 aggregates over millions of narrow rows stay local.
 
 **Cost.** Queries that process more wide values than the budget run on the general executor. A series of more than about 4
-million numerics or timestamps needs a worker with more than the minimum heap.
+million numerics needs a worker with more than the minimum heap. A tester found that for timestamps too, so DuckDB now generates
+long ascending timestamp series with a fixed step in UTC.
 
 **Tests.** `ExpressionLimitsTest` and `AllocationBudgetTest`.

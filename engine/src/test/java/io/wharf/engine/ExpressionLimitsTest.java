@@ -11,10 +11,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Short statements whose evaluation would take gigabytes of the node's heap, or hours. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ExpressionLimitsTest extends EngineTestBase {
-    @Test
-    void passesWideRowsToGeneralExecutor() {
+    @ParameterizedTest
+    @ValueSource(ints = {17, 40})
+    void passesWideRowsToGeneralExecutor(int heapPercent) {
         int rowCount = 20_000;
-        long bodyLength = Runtime.getRuntime().maxMemory() / 6 / rowCount;
+        long bodyLength = Runtime.getRuntime().maxMemory() / 100 * heapPercent / rowCount;
         local.execute("CREATE TABLE terms AS SELECT i AS id, repeat(i::text, %d) AS body FROM generate_series(0, 9) i"
                 .formatted(bodyLength));
         local.execute("CREATE TABLE orders AS SELECT i AS id, i %% 10 AS terms_id FROM generate_series(1, %d) i"
@@ -44,6 +45,22 @@ class ExpressionLimitsTest extends EngineTestBase {
             })
     void refusesValueThatExceedsMemory(String expression) {
         assertThat(local.expectError("SELECT " + expression, "53200")).hasMessageContaining("values of an expression");
+    }
+
+    @Test
+    void generatesTimestampSeriesUpToItsLimit() {
+        assertThat(local.queryValue(
+                        "SELECT count(*) FROM generate_series(timestamp '2020-01-01', '2039-01-01', '1 minute')"))
+                .isEqualTo("9993601");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"LIKE repeat('%a', 12) || '_b'", "ILIKE repeat('%a', 12) || 'b'", "LIKE repeat('%a', 12) || id"})
+    void matchesManyWildcardsWithoutBacktracking(String condition) {
+        local.execute("SET enable_local_executor = off; SET statement_timeout = '30s'");
+        assertThat(local.query("SELECT id FROM accounts WHERE repeat('a', balance::int) " + condition))
+                .isEmpty();
     }
 
     @Test

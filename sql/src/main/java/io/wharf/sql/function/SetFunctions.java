@@ -17,6 +17,15 @@ import java.util.function.UnaryOperator;
  */
 final class SetFunctions {
     private static final int MAX_SERIES_LENGTH = 10_000_000;
+    private static final int MIN_NATIVE_SERIES_LENGTH = 100_000;
+
+    /** DuckDB generates a long series with a fixed, positive step, whose boxed values could exceed the heap of a worker. */
+    private static final String TIMESTAMP_SERIES_TEMPLATE =
+            """
+            CASE WHEN isinf({0}) OR isinf({1}) OR year({2}) <> 0 OR month({2}) <> 0 OR day({2}) NOT BETWEEN 0 AND 1000 \
+            OR hour({2}) NOT BETWEEN 0 AND 24000 OR minute({2}) < 0 OR microsecond({2}) < 0 OR {2} = INTERVAL 0 SECOND THEN {java} \
+            WHEN (CAST(epoch_us({1}) AS HUGEINT) - epoch_us({0})) // epoch_us({2}) BETWEEN %d AND %d THEN generate_series({0}, {1}, {2}) \
+            ELSE {java} END""".formatted(MIN_NATIVE_SERIES_LENGTH, MAX_SERIES_LENGTH - 1);
 
     private SetFunctions() {}
 
@@ -48,6 +57,7 @@ final class SetFunctions {
                 .withJava(SetFunctions::generateNumerics);
         registry.define("generate_series(T, T, interval) -> T[] for T in timestamp, timestamptz")
                 .withTimeZone()
+                .withSql(TIMESTAMP_SERIES_TEMPLATE)
                 .withJava(call -> generateSeries(
                         call.getLong(0),
                         call.getLong(1),
