@@ -1,0 +1,36 @@
+# What the correctness fixes cost
+
+The fixes of the `bug-*.md` files were timed together against b6e398dd, alternately, on a 32-core AMD EPYC virtual machine that ran nothing else. Each run had a new
+cluster and seed. No run had a wrong answer or a failed request. No fix was timed alone.
+
+## The main job
+
+The command is that of [the figures at 1x](../docs/benchmarks.md#mixed-figures), with 8 s after the MERGE. The host had other tenants: *CPU wait* is the time for which the
+virtual cores waited for it during a run. Each cell lists three runs in order.
+
+| | b6e398dd | e73ac95e | b6e398dd, again | e5b0d63f |
+|---|---|---|---|---|
+| CPU wait, s | 1, 0, 360 | 0, 70, 359 | 88, 34, 23 | 131, 10, 18 |
+| Ingest p50 after the MERGE, ms | 3.7, 4.0, 10 | 5.0, 5.2, 17 | 22, 4.4, 4.5 | 14, 5.1, 11 |
+| Ingest p99 during the MERGE, ms | 22, 22, 57 | 14, 22, 152 | 104, 29, 15 | 97, 32, 15 |
+| Ingest p99 after the MERGE, ms | 10, 12, 31 | 14, 13, 62 | 95, 11, 14 | 58, 17, 58 |
+| Dashboard p99 during the MERGE, ms | 2.2, 1.8, 15 | 2.7, 2.2, 28 | 13, 4.0, 3.0 | 17, 3.3, 2.4 |
+| MERGE, s | 1.23, 0.94, 1.57 | 1.22, 1.01, 1.99 | 3.02, 1.14, 1.45 | 2.67, 1.49, 1.07 |
+| Burst p99, ms | 108, 71, 116 | 105, 165, 168 | 226, 74, 179 | 135, 61, 305 |
+| Closed loop, 1,000 queries/s | 44, 56, 22 | 51, 21, 21 | 26, 51, 23 | 28, 42, 22 |
+| Closed loop, ingest p99, ms | 28, 26, 138 | 25, 216, 175 | 136, 37, 46 | 130, 45, 200 |
+
+In the quiet runs, the median ingest commit takes about 1 ms longer. The likely cause is the [confirmation before each `COPY`](bug-unconfirmed-snapshot-skips-row.md).
+The noise hides any other difference below about a factor of two, and both builds missed 200 ms in some bursts or closed loops.
+
+## TPC-H
+
+`bench tpch --scale-factor 3 --repetitions 1`, with `local.pin_cores = false`.
+
+| Total, s | b6e398dd | 1179cbb7 |
+|---|---|---|
+| 22 TPC-H queries | 2.90, 2.97, 3.13 | 2.92, 3.26, 3.02 |
+| The same, with the local executor off | 2.87, 2.90, 2.92 | 2.82, 2.67, 2.70 |
+| 13 other queries | 4.19, 4.59, 4.36 | 4.22, 4.23, 4.11 |
+
+Disabling the [join filters](bug-distinct-on-join-filter.md) costs nothing visible at this size. Larger tables, and selective joins on their sort order, were not measured.
