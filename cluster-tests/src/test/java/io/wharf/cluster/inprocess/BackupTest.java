@@ -176,6 +176,14 @@ class BackupTest extends InProcessCluster {
                 .isEqualTo(version);
     }
 
+    @Test
+    void ignoresTheDirectoryMarkersOfS3Tools() throws IOException {
+        store.putObject(openLog(counters).getCounterPrefix(), ByteString.EMPTY);
+
+        assertThat(verifyStorage().problems()).isEmpty();
+        assertThat(writeBackup(source).databases()).hasSize(1);
+    }
+
     private void runAfterSnapshot(Runnable action) {
         source.injectOnce(Operation.LIST, "/counters/", request -> {
             action.run();

@@ -48,6 +48,21 @@ class StorageVerifierTest extends InProcessCluster {
                 .isNotEmpty();
     }
 
+    @Test
+    @KnownIssue(failurePattern = "the problems after the oldest checkpoint was deleted")
+    void reportsADeletedCheckpointAtTheFloor() {
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        trimLog(owner, counters, counters.putCounter(1, 1));
+        String key = openLog(counters).readRoot().checkpointKey();
+        awaitCheckpoint(counters, counters.putCounter(2, 2));
+        store.deleteObject(key);
+
+        assertThat(verifyStorage().problems())
+                .as("the problems after the oldest checkpoint was deleted")
+                .isNotEmpty();
+    }
+
     private void awaitCheckpoint(CounterTable counters, long version) {
         waitUntil(() -> openLog(counters).readRoot().checkpointVersion() >= version);
     }

@@ -146,7 +146,11 @@ public final class BackupWriter {
                         (key, content) -> objects.add(Transfers.runTransfer(
                                 key, (_, file) -> storePrivateFile(key, Files.write(file, content.toByteArray())))));
         // The counters are read after the head, so that they exceed every value in it.
-        objects.addAll(Transfers.runTransfers(store.listAllObjects(log.getCounterPrefix()), this::copyCounter));
+        objects.addAll(Transfers.runTransfers(
+                store.listAllObjects(log.getCounterPrefix()).stream()
+                        .filter(object -> !object.key().endsWith("/"))
+                        .toList(),
+                this::copyCounter));
         objects.addAll(Transfers.runTransfers(Set.copyOf(head.state().listObjects()), this::copySharedObject));
         HistoryRetention history = root.history();
         LogRoot copiedRoot = new LogRoot(version, checkpointKey, version, version, false, null)

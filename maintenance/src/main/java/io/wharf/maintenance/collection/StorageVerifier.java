@@ -121,7 +121,8 @@ public final class StorageVerifier {
         for (String prefix : List.of(log.getCounterPrefix(), log.getOutcomePrefix())) {
             store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
         }
-        return keys;
+        // Some S3 tools create an empty object for each directory.
+        return keys.stream().filter(key -> !key.endsWith("/")).toList();
     }
 
     /** Returns the needed objects by key. */
