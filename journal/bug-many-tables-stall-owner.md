@@ -8,6 +8,8 @@
 
 **Fix.** Once a transaction has 8 MiB of inline rows, a table's rows above 4 KiB become a file. A catch-up may use three times as much.
 
+That made 166 files of 1,000 single-row inserts, so rows up to 512 KiB now stay inline until the transaction has 16 MiB.
+
 **Cost.** More small files for such transactions.
 
 **Test.** `LargeTransactionTest.boundsInlineRowsOfAllTables`.

@@ -10,6 +10,8 @@
 sessions that have been idle longest with 53000. Refusing new transactions would let idle ones stop the node. Moving the rows to disk would keep all
 sessions, and was not attempted.
 
+The first version missed the older snapshots of cursors under READ COMMITTED, which a tester of the fix found.
+
 **Cost.** Those transactions are rolled back.
 
 **Test.** `SessionMemoryTest.endsLongestIdleTransactionIfSnapshotsRetainTooManyRows`.

@@ -12,6 +12,8 @@ or portal keeps the reservation. A refused message is skipped without being buff
 A tester then ended a node with 200,000 statements in one string, and with an array of 5 million keys. Each statement now counts as 30 tokens, and each
 array element as one.
 
+Another tester exhausted the budget with 33 idle connections. At Sync, a long unnamed statement now keeps only its text, and a later Bind prepares it again.
+
 **Cost.** A node with 1 GiB refuses a message of over about 100 MB with 54000.
 
 **Test.** `ProtocolServerTest.boundsHeapOfMessagesAndUnnamedStatements`.

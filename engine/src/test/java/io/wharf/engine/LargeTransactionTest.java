@@ -45,6 +45,28 @@ class LargeTransactionTest extends EngineTestBase {
     }
 
     @Test
+    void loadsManyFilesUnderReleasedSavepoints() {
+        local.execute("CREATE TABLE events (id bigint, amount bigint); BEGIN");
+        for (int fileIndex = 0; fileIndex < 40; fileIndex++) {
+            local.execute("SAVEPOINT s");
+            local.copyRows("events", streamAccounts(0, 10, 10_000, () -> {}));
+            local.execute("RELEASE s");
+        }
+        assertThat(local.queryValue("COMMIT; SELECT count(*) FROM events")).isEqualTo("4000000");
+    }
+
+    @Test
+    void keepsFewRowsInlineAfterOtherTablesReachedLimit() {
+        remote.execute("BEGIN");
+        for (int index = 0; index < 25; index++) {
+            remote.execute(
+                    "CREATE TABLE notes_%d (body text);".formatted(index) + INSERT.formatted("notes_" + index, 400));
+        }
+        assertThat(remote.queryValue("COMMIT; SELECT sum(file_count) FROM wharf_table_storage"))
+                .isEqualTo("0");
+    }
+
+    @Test
     void idleCopyReleasesItsBulkPermit() {
         TestSession other = openSession(0);
         local.copyRows("accounts", streamAccounts(10, 60, 10_000, () -> {

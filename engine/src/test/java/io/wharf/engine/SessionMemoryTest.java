@@ -7,6 +7,8 @@ import io.wharf.engine.admission.SessionMemory;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with 1 MiB for each of prepared statements, unread results and open snapshots. */
 class SessionMemoryTest extends EngineTestBase {
@@ -50,14 +52,16 @@ class SessionMemoryTest extends EngineTestBase {
         assertThat(local.query(LARGE_QUERY + " LIMIT 50000")).hasSize(50_000);
     }
 
-    @Test
-    void endsLongestIdleTransactionIfSnapshotsRetainTooManyRows() {
+    @ParameterizedTest
+    @ValueSource(strings = {"BEGIN;", "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR"})
+    void endsLongestIdleTransactionIfSnapshotsRetainTooManyRows(String prefix) {
         local.execute("CREATE TABLE events (payload text)");
         List<TestSession> readers = List.of(openSession(0), openSession(0));
         for (TestSession reader : readers) {
             local.execute("INSERT INTO events SELECT repeat(md5(g::text), 50) FROM generate_series(1, 1000) g");
-            reader.execute("BEGIN; SELECT max(payload) FROM events");
+            reader.execute("SET read_consistency = strong;" + prefix + " SELECT max(payload) FROM events");
             cluster.compactTables(databaseName);
+            reader.execute("SELECT 1");
         }
         await().atMost(Duration.ofSeconds(30)).until(() -> readers.getFirst().disconnected);
         assertThat(readers.getLast().disconnected).isFalse();

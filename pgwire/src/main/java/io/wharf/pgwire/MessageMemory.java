@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /** The heap that one connection has reserved for its current message, and for what is parsed from it. */
 final class MessageMemory {
     /** Shorter messages are never refused, so that a client can always end its transaction. */
-    private static final int MAX_UNACCOUNTED_LENGTH = MessageReader.MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+    static final int MAX_UNACCOUNTED_LENGTH = MessageReader.MAX_UNAUTHENTICATED_MESSAGE_BYTES;
     /** The buffer, the decoded text, and a value that is parsed from it. */
     private static final long BYTES_PER_MESSAGE_BYTE = 4;
     /** The token, and its nodes in the syntax tree and the plan. */

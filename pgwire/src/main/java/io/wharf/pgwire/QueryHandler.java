@@ -16,6 +16,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,13 @@ final class QueryHandler implements AutoCloseable {
 
     private static final String UNNAMED = "";
 
+    /** What it takes to prepare a long unnamed statement again, whose plan an idle connection does not keep. */
+    private record StatementText(
+            String sql,
+            List<SqlType> parameterTypes,
+            @Nullable List<ResultColumn> columns) {}
+
+    private final NamedObjects<StatementText> statementTexts = new NamedObjects<>("unnamed statements", 1, _ -> {});
     private final SqlSession session;
     private final MessageReader reader;
     private final MessageWriter writer;
@@ -94,7 +102,7 @@ final class QueryHandler implements AutoCloseable {
     private void handleSimpleQuery() {
         String sql = reader.readString();
         reader.expectEnd();
-        statements.removeObject(UNNAMED);
+        removeStatement(UNNAMED);
         portals.removeObject(UNNAMED);
         startQueries();
         reader.reserveSyntaxTree(sql);
@@ -123,7 +131,7 @@ final class QueryHandler implements AutoCloseable {
         }
         reader.expectEnd();
         if (name.isEmpty()) {
-            statements.removeObject(UNNAMED);
+            removeStatement(UNNAMED);
         } else if (statements.findObject(name) != null) {
             throw new WharfException(
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
@@ -144,7 +152,39 @@ final class QueryHandler implements AutoCloseable {
                 () -> name.isEmpty()
                         ? reader.retainMessage()
                         : session.retainStatement(statement, (long) name.length() + sql.length()));
+        if (name.isEmpty() && statement != null && sql.length() > MessageMemory.MAX_UNACCOUNTED_LENGTH) {
+            retainText(new StatementText(sql, statement.getParameterTypes(), statement.getResultColumns()));
+        }
         batch.writeResponse(() -> writer.writeMessage('1'));
+    }
+
+    private void retainText(StatementText text) {
+        try {
+            statementTexts.addObject(UNNAMED, text, () -> session.retainStatement(null, text.sql.length()));
+        } catch (WharfException _) {
+            // Without heap for its text alone, the statement keeps its plan and the reservation of its message.
+        }
+    }
+
+    private void releaseUnnamedPlan() {
+        if (statementTexts.findObject(UNNAMED) != null) {
+            statements.removeObject(UNNAMED);
+        }
+    }
+
+    private void restoreUnnamedPlan(StatementText text) {
+        reader.reserveSyntaxTree(text.sql);
+        PreparedStatement statement =
+                session.prepareStatement(session.parseStatements(text.sql).getFirst(), text.parameterTypes);
+        if (!Objects.equals(statement.getResultColumns(), text.columns)) {
+            throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        statements.addObject(UNNAMED, Optional.of(statement), reader::retainMessage);
+    }
+
+    private void removeStatement(String name) {
+        statements.removeObject(name);
+        statementTexts.removeObject(name);
     }
 
     private void handleBind() {
@@ -214,7 +254,7 @@ final class QueryHandler implements AutoCloseable {
         if (readTargetsPortal()) {
             portals.removeObject(reader.readString());
         } else {
-            statements.removeObject(reader.readString());
+            removeStatement(reader.readString());
         }
         writer.writeMessage('3');
     }
@@ -231,6 +271,7 @@ final class QueryHandler implements AutoCloseable {
 
     /** Ends the implicit transaction, at Sync or after a simple query. */
     private void finishRequest() {
+        releaseUnnamedPlan();
         if (session.getTransactionStatus() == TransactionStatus.IDLE) {
             closePortals();
         }
@@ -257,6 +298,7 @@ final class QueryHandler implements AutoCloseable {
     @Override
     public void close() {
         statements.removeObjects(_ -> true);
+        statementTexts.removeObjects(_ -> true);
         closePortals();
     }
 
@@ -355,6 +397,10 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private @Nullable PreparedStatement getStatement(String name) {
+        StatementText text = statementTexts.findObject(name);
+        if (text != null && statements.findObject(name) == null) {
+            restoreUnnamedPlan(text);
+        }
         return Optional.ofNullable(statements.findObject(name))
                 .orElseThrow(() -> createUnknownStatementError(name))
                 .orElse(null);

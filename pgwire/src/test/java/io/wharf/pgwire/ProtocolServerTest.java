@@ -141,6 +141,24 @@ class ProtocolServerTest {
     }
 
     @Test
+    void idleConnectionKeepsOnlyTextOfLongUnnamedStatement() throws IOException {
+        restartServer(new ProtocolOptions(ADDRESS, 10, 10, LONG_TIMEOUT, LONG_TIMEOUT, null, 50 << 20));
+        List<RawClient> pool = List.of(openSession(), openSession());
+        for (RawClient client : pool) {
+            assertThat(client.addMessage('P', "", "count 1--" + ",".repeat(400_000), (short) 0)
+                            .addMessage('S')
+                            .exchangeMessages())
+                    .containsExactly("1", "Z I");
+        }
+        assertThat(pool.getFirst()
+                        .addMessage('B', "", "", (short) 0, (short) 0, (short) 0)
+                        .addMessage('E', "", 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("2", "D 1", "C DONE 1", "Z I");
+    }
+
+    @Test
     void onlyTheExecuteBeforeSyncEndsTheImplicitTransaction() throws IOException {
         openSession()
                 .addPortal("", "count 1")

@@ -133,7 +133,8 @@ final class ScriptedService implements SqlService {
         }
 
         @Override
-        public List<ParsedStatement> parseStatements(String sql) {
+        public List<ParsedStatement> parseStatements(String commentedSql) {
+            String sql = commentedSql.replaceFirst("--.*", "");
             if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail|write|conflict)(;|$))*+")) {
                 throw new WharfException(SqlState.SYNTAX_ERROR, "syntax error");
             }

@@ -23,6 +23,8 @@ public final class TableWriter implements AutoCloseable {
 
     /** Bounds the inline rows of all tables, which the owner receives in one request. */
     private static final long TRANSACTION_INLINE_BYTE_LIMIT = 8 << 20;
+    /** Rows up to this size may use the limit of the transaction once more, since they would make a very small file. */
+    private static final long SMALL_FILE_BYTES = 512 << 10;
     /** The description of a file would be about as large as these rows. */
     private static final long ALWAYS_INLINE_BYTES = 4 << 10;
     /** See {@link #extendInlineLimit}. */
@@ -219,7 +221,8 @@ public final class TableWriter implements AutoCloseable {
                                         + workspace.computeInlineBytes()
                                         - workspace.getInlineBytes(
                                                 original.getDefinition().id())
-                                <= limitFactor * TRANSACTION_INLINE_BYTE_LIMIT);
+                                <= (limitFactor + (sizeBytes <= SMALL_FILE_BYTES ? 1 : 0))
+                                        * TRANSACTION_INLINE_BYTE_LIMIT);
     }
 
     private BitSet appendRowsWithNewKeys(RowBatch rows) {

@@ -16,7 +16,7 @@ final class QueryStream implements RowStream {
     private final RowStream rows;
     private final StatementRun run;
     private final ActiveStatement activeStatement;
-    private final Transaction transaction;
+    private final Runnable releaseSnapshot;
     private final HeapAccount resultAccount;
     private long accountedBytes;
     private boolean closed;
@@ -39,8 +39,7 @@ final class QueryStream implements RowStream {
         this.rows = rows;
         this.run = run;
         this.activeStatement = activeStatement;
-        this.transaction = transaction;
-        transaction.retainStream();
+        this.releaseSnapshot = transaction.retainStream();
         accountBytes(rows.getBufferedBytes());
     }
 
@@ -70,7 +69,7 @@ final class QueryStream implements RowStream {
         if (!closed) {
             closed = true;
             accountBytes(0);
-            transaction.releaseStream();
+            releaseSnapshot.run();
             rows.close();
         }
     }

@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +55,7 @@ public final class SnapshotHeapLimit {
     /** Running statements come first, the oldest of them before the others. */
     private static List<OpenSnapshot> listSnapshots(Collection<SessionState> sessions) {
         return sessions.stream()
-                .flatMap(session -> Stream.ofNullable(session.database.findOpenSnapshot())
+                .flatMap(session -> session.database.listOpenSnapshots().stream()
                         .map(state -> new OpenSnapshot(session, state, session.activeStatement.getIdleNanos())))
                 .sorted(Comparator.comparingLong(OpenSnapshot::idleNanos)
                         .thenComparingLong(snapshot -> snapshot.state.getVersion()))

@@ -11,8 +11,12 @@ import io.wharf.engine.write.WriteCombiners;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One session's access to its database. Its snapshots never go backwards, and they include its own commits. */
@@ -27,6 +31,7 @@ public final class SessionDatabase {
     private final Database database;
     private final WriteCombiners combiners;
     private long minVersion;
+    private final Queue<DatabaseState> streamSnapshots = new ConcurrentLinkedQueue<>();
     private boolean commitSent;
     private volatile @Nullable DatabaseState openSnapshot;
 
@@ -51,9 +56,15 @@ public final class SessionDatabase {
         acquireSnapshot(true).close();
     }
 
-    /** Returns the snapshot of the current transaction, if it has one. Any thread may call this. */
-    public @Nullable DatabaseState findOpenSnapshot() {
-        return openSnapshot;
+    /** Returns the snapshots of the current transaction and its open cursors. Any thread may call this. */
+    public List<DatabaseState> listOpenSnapshots() {
+        return Stream.concat(Stream.ofNullable(openSnapshot), streamSnapshots.stream())
+                .distinct()
+                .toList();
+    }
+
+    Queue<DatabaseState> getStreamSnapshots() {
+        return streamSnapshots;
     }
 
     void setOpenSnapshot(@Nullable DatabaseState state) {

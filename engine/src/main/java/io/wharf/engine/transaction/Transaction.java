@@ -225,13 +225,15 @@ public final class Transaction {
                         firstReadVersions.computeIfAbsent(tableId, _ -> TableVersion.findVersion(state, tableId)));
     }
 
-    /** Keeps the current snapshot pinned until {@link #releaseStream} or the end of the transaction. */
-    public void retainStream() {
+    /** Keeps the current snapshot pinned until the result is run or the transaction ends. */
+    public Runnable retainStream() {
+        DatabaseState state = getBase();
         openStreamCount++;
-    }
-
-    public void releaseStream() {
-        openStreamCount--;
+        database.getStreamSnapshots().add(state);
+        return () -> {
+            openStreamCount--;
+            database.getStreamSnapshots().remove(state);
+        };
     }
 
     /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
@@ -279,7 +281,7 @@ public final class Transaction {
 
     /** Only the log and the savepoints keep small writes on the heap after they have become files. A large load gives up the log. */
     private void limitRetainedRows() {
-        if (reservation != null && reservation.exceedsTransactionShare()) {
+        if (workspace != null && reservation != null && reservation.exceedsTransactionShare()) {
             disableCatchUp("holds too many small writes in memory");
             reservation.releaseBytes(reservation.getAcquiredBytes()
                     - (savedChanges.isEmpty() ? 0 : savedBytes)
@@ -318,6 +320,7 @@ public final class Transaction {
 
     /** Adds a savepoint with the changes so far. */
     void saveChanges() {
+        limitRetainedRows();
         log.fixResults();
         pinIsReferenced = true;
         savedChanges.add(workspace);
