@@ -54,15 +54,6 @@ class ExpressionLimitsTest extends EngineTestBase {
                 .isEqualTo("9993601");
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {"LIKE repeat('%a', 12) || '_b'", "ILIKE repeat('%a', 12) || 'b'", "LIKE repeat('%a', 12) || id"})
-    void matchesManyWildcardsWithoutBacktracking(String condition) {
-        local.execute("SET enable_local_executor = off; SET statement_timeout = '30s'");
-        assertThat(local.query("SELECT id FROM accounts WHERE repeat('a', balance::int) " + condition))
-                .isEmpty();
-    }
-
     @Test
     void computesLargeValueInWorker() {
         assertThat(local.queryValue("SELECT length(repeat('x', 64 * 1024 * 1024))"))

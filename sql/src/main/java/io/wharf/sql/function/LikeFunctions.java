@@ -1,7 +1,6 @@
 package io.wharf.sql.function;
 
 import com.google.common.base.Ascii;
-import com.google.re2j.Pattern;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -13,12 +12,6 @@ final class LikeFunctions {
     private static final int BACKSLASH = '\\';
 
     private static final int CHARACTERS_PER_STEP = 256;
-
-    /**
-     * Except for a constant, case-sensitive pattern without {@code _}, DuckDB tries every position for each {@code %} that is not
-     * last, and cannot be interrupted meanwhile.
-     */
-    private static final Pattern TWO_INNER_WILDCARDS = Pattern.compile("(?s)%.*%.");
 
     private LikeFunctions() {}
 
@@ -46,13 +39,9 @@ final class LikeFunctions {
                     String template = (length == SqlType.UNSPECIFIED ? "{0} " : "rpad({0}, " + length + ", ' ') ")
                             + keywords + " {1}";
                     String pattern = site.findText(1);
-                    if (pattern == null) {
-                        return Definition.guardTemplate(
-                                template, "contains({1}, '\\') OR regexp_matches({1}, '" + TWO_INNER_WILDCARDS + "')");
-                    }
-                    boolean backtracks = (ignoresCase || pattern.contains("_"))
-                            && TWO_INNER_WILDCARDS.matcher(pattern).find();
-                    return backtracks || pattern.indexOf(BACKSLASH) >= 0 ? null : template;
+                    return pattern != null && pattern.indexOf(BACKSLASH) < 0
+                            ? template
+                            : Definition.guardTemplate(template, "contains({1}, '\\')");
                 })
                 .withJava(call -> {
                     String text = getPaddedText(call);
