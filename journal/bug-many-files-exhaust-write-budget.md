@@ -9,6 +9,7 @@
 **Fix.** A bulk statement releases its charge when it ends. Smaller ones do stay on the heap, in the log for catch-up. A transaction that holds half
 of the budget gives up that log, and keeps only the charge for its inline rows and savepoints.
 
+Giving up the log at half of the budget made medium transactions fail with 40001, so it now also takes less than 12 MiB of free budget.
 A tester of the fix found that a savepoint around each batch kept the whole charge. It is now also reduced before a savepoint.
 
 **Cost.** That transaction gets 40001 after a conflict.

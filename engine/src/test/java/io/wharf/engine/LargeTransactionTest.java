@@ -47,12 +47,13 @@ class LargeTransactionTest extends EngineTestBase {
     @Test
     void loadsManyFilesUnderReleasedSavepoints() {
         local.execute("CREATE TABLE events (id bigint, amount bigint); BEGIN");
-        for (int fileIndex = 0; fileIndex < 40; fileIndex++) {
+        local.execute("CREATE TABLE notes (body text);" + INSERT.formatted("notes", 1800));
+        for (int fileIndex = 0; fileIndex < 20; fileIndex++) {
             local.execute("SAVEPOINT s");
             local.copyRows("events", streamAccounts(0, 10, 10_000, () -> {}));
             local.execute("RELEASE s");
         }
-        assertThat(local.queryValue("COMMIT; SELECT count(*) FROM events")).isEqualTo("4000000");
+        assertThat(local.queryValue("COMMIT; SELECT count(*) FROM events")).isEqualTo("2000000");
     }
 
     @Test
@@ -64,6 +65,15 @@ class LargeTransactionTest extends EngineTestBase {
         }
         assertThat(remote.queryValue("COMMIT; SELECT sum(file_count) FROM wharf_table_storage"))
                 .isEqualTo("0");
+    }
+
+    @Test
+    void catchesUpWhileBudgetHasRoom() {
+        remote.execute("BEGIN; CREATE TABLE notes (body text); UPDATE accounts SET balance = balance + 1;"
+                + (INSERT.formatted("notes", 3000) + ";").repeat(6));
+        local.execute("UPDATE accounts SET balance = 0");
+        remote.execute("COMMIT");
+        assertThat(readAccounts()).containsExactly("1|1", "2|1");
     }
 
     @Test

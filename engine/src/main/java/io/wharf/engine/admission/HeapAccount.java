@@ -18,6 +18,10 @@ public final class HeapAccount {
         this.limitBytes = limitBytes;
     }
 
+    long getFreeBytes() {
+        return limitBytes - usedBytes.get();
+    }
+
     public long getLimitBytes() {
         return limitBytes;
     }

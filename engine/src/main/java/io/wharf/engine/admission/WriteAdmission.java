@@ -31,8 +31,10 @@ public final class WriteAdmission {
         return new WriteReservation(this);
     }
 
-    long getTransactionShareBytes() {
-        return Math.max(limits.maxBufferedBytes() / 2, 4 * BULK_THRESHOLD_BYTES);
+    /** A transaction may keep over half of the heap for small writes only while several more statements fit. */
+    boolean exceedsTransactionShare(long sizeBytes) {
+        return sizeBytes > Math.max(limits.maxBufferedBytes() / 2, 4 * BULK_THRESHOLD_BYTES)
+                && heapAccount.getFreeBytes() < 3 * BULK_THRESHOLD_BYTES;
     }
 
     void acquireBytes(long sizeBytes) {

@@ -88,7 +88,7 @@ public final class WriteReservation {
 
     /** Returns whether this reservation is too large for what one transaction keeps in order to catch up. */
     public boolean exceedsTransactionShare() {
-        return acquiredBytes > admission.getTransactionShareBytes();
+        return admission.exceedsTransactionShare(acquiredBytes);
     }
 
     /** Moves the reserved heap to {@code total}, or to a new reservation if it is null, and returns that. */
