@@ -7,8 +7,11 @@
 **Cause.** A refused connection alone proved a crash. A node also took its databases back from an owner that it could not reach, in batches that failed as a whole.
 
 **Fix.** A refusal evicts at once only if this incarnation of the watcher has reached that node; otherwise the heartbeat must stop too. A node reclaims only from a holder that answers
-a ping, and skips unreadable databases. One that has just rejoined evicts nobody as unreachable.
+a ping, and skips unreadable databases.
+
+**Failed attempt.** A node that had just rejoined evicted nobody as unreachable, so that two halves would not alternate. A model-run tester showed that the half without
+clients could then keep the lease for the whole partition. That rule is removed, and the halves still alternate.
 
 **Cost.** A crash just after a watcher has joined is detected 1.5 s later.
 
-**Tests.** `FailureDetectionTest`. The split into halves has no test.
+**Tests.** `FailureDetectionTest`. `aNodeThatHasJustRejoinedEvictsAnUnreachableOwner` covers the failed attempt.

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.Topology;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.ClusterClock;
@@ -133,6 +134,31 @@ class FailureDetectionTest extends InProcessCluster {
         } finally {
             response.complete(ByteString.EMPTY);
         }
+    }
+
+    @Test
+    void aNodeThatHasJustRejoinedEvictsAnUnreachableOwner() {
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        startNode("dev-0");
+        setOptions(createOptions(Duration.ofSeconds(2), Duration.ofHours(1), Duration.ofSeconds(1), TIMEOUT));
+        InProcessNode watcher = startNode("etl-0");
+        evictNode(watcher, owner);
+        waitUntil(() -> watcher.service.getNode().incarnation() > 1);
+
+        network.isolateNode("ingest-0");
+
+        waitUntil(() -> watcher.ownsDatabase(counters));
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "has replaced this one")
+    void aReplacedProcessServesAgainAfterItsSuccessorHasStopped() {
+        CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
+        startNode("ingest-0").stopNode();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+
+        assertThat(counters.readCounters()).isEmpty();
     }
 
     @Test

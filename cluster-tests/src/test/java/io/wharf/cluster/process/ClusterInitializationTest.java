@@ -1,15 +1,40 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterInitializationTest {
+    @Test
+    void aProcessWhoseSqlPortIsTakenDoesNotReplaceTheRunningNode(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            assertThatThrownBy(() -> Programs.runWharf(List.of(
+                                    "compute",
+                                    "--config=" + cluster.getDirectory().resolve("wharf.toml"),
+                                    "--dir=" + directory.resolve("second"),
+                                    "--id=ingest-0",
+                                    "--group=ingest",
+                                    "--rpc-port=0",
+                                    "--sql-port="
+                                            + cluster.readLayout()
+                                                    .getNode("ingest-0")
+                                                    .sqlPort()))
+                            .getCheckedOutput())
+                    .hasMessageContaining("in use");
+
+            assertThat(cluster.queryLong("ingest-0", "SELECT count(*) FROM wharf_history"))
+                    .isEqualTo(1);
+        }
+    }
+
     @Test
     void aDroppedAdministratorStaysDroppedAfterARestart(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {

@@ -255,8 +255,7 @@ public final class FailureDetector {
         long silenceNanos = watch.readAtNanos - watch.reachedAtNanos;
         if (ranks.containsKey(node)
                 && silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
-            // Both sides of a partition may have a witness. The side that was evicted first does not evict the other.
-            if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos && !membership.hasJustRejoined()) {
+            if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);

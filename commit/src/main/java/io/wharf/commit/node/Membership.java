@@ -34,7 +34,6 @@ public final class Membership {
     private volatile Topology topology;
     private volatile NodeRecord node;
     private volatile long stableAtNanos;
-    private volatile boolean rejoined;
     private int evictionCount;
 
     /** Registers a new incarnation of the node. */
@@ -75,11 +74,6 @@ public final class Membership {
         return topology.isUp(node)
                 && writeProbe.getSlowWriteNanos() == 0
                 && environment.ticker().read() - stableAtNanos >= 0;
-    }
-
-    /** Returns whether this process was evicted, and has not been up for its stability period since. */
-    boolean hasJustRejoined() {
-        return rejoined && environment.ticker().read() - stableAtNanos < 0;
     }
 
     /** Starts a refresh unless the cached topology is younger than {@code maxAge}. */
@@ -135,7 +129,6 @@ public final class Membership {
         node = Objects.requireNonNull(updated.nodes().get(address.nodeId()));
         stableAtNanos = computeStableTime();
         evictionCount++;
-        rejoined = true;
         LOG.warn("node {} was evicted and has rejoined as incarnation {}", address.nodeId(), node.incarnation());
         installTopology(updated);
         listeners.forEach(Runnable::run);

@@ -45,7 +45,9 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +71,8 @@ public record ComputeNode(
 
     /** Returns when the node accepts clients. With {@code adminPasswordFile}, it initializes a new cluster. */
     public void startNode(@Nullable Path adminPasswordFile) throws IOException {
+        // The registration replaces a running node with this id, so a process that cannot listen must fail before it.
+        new ServerSocket(address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
         SSLContext clientTls = createClientTls();
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         ClusterStore clusterStore = StoreConnection.retryUntilAvailable(() -> {
