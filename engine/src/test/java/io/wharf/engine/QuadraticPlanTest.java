@@ -25,13 +25,14 @@ class QuadraticPlanTest extends EngineTestBase {
     @Test
     void nestsCorrelatedSubqueries() {
         local.execute("""
+                SET enable_local_executor = off;
                 CREATE TABLE customers AS SELECT i AS id FROM generate_series(1, 200000) i;
                 CREATE TABLE orders AS SELECT i % 200000 + 1 AS customer, 1 AS product FROM generate_series(1, 400000) i;
-                CREATE TABLE recalls AS SELECT * FROM (VALUES (1, 7, 1), (2, 5, NULL)) v(batch, customer, product);
-                CREATE VIEW last_recalls AS SELECT customer, product FROM recalls WHERE batch = (SELECT max(batch) FROM recalls)""");
+                CREATE TABLE recalls AS SELECT * FROM (VALUES (1, 7, 1), (2, 5, NULL)) v(batch, customer, product)""");
+        String lastRecalls = "SELECT customer, product FROM recalls WHERE batch = (SELECT max(batch) FROM recalls)";
         for (String condition : List.of(
-                "(customer, product) NOT IN (TABLE last_recalls)",
-                "NOT EXISTS (SELECT FROM last_recalls WHERE customer = o.customer)")) {
+                "(customer, product) NOT IN (" + lastRecalls + ")",
+                "NOT EXISTS (" + lastRecalls + " AND customer = o.customer)")) {
             assertThat(local.queryValue(
                             "SELECT count(*) FROM customers WHERE EXISTS (SELECT FROM orders o WHERE customer = id AND %s)"
                                     .formatted(condition)))

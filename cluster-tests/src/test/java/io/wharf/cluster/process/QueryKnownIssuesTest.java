@@ -55,6 +55,16 @@ class QueryKnownIssuesTest {
                 SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.id <> a.id)""", Duration.ofSeconds(10))).isEqualTo("1000000");
     }
 
+    /** A function gets 2,048 rows at once, however wide they are. */
+    @Test
+    @KnownIssue(failurePattern = "memory")
+    void appliesFunctionToWideValues() throws SQLException {
+        assertThat(
+                        queryValue(
+                                "SELECT sum(length(format('%s:', repeat(md5(i::text), 8000)))) FROM generate_series(1, 2048) i"))
+                .isEqualTo("524290048");
+    }
+
     @Test
     @KnownIssue(failurePattern = "42601")
     void refusesUnsupportedSyntaxAsUnsupported() {
