@@ -2,6 +2,7 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,23 +19,11 @@ class WideRowTest {
 
     @Test
     void streamsTheRowsOfKeyedStatements(@TempDir Path directory) throws Exception {
-        Path configurationFile = Files.writeString(directory.resolve("test.toml"), """
-                [local]
-                pin_cores = false
-                group_defaults = { heap_mb = 1024 }
-                groups = { etl.nodes = 0, dashboards.nodes = 0, science.nodes = 0, dev.nodes = 0 }
-                """);
         String keys =
                 IntStream.rangeClosed(1, 10_000).mapToObj(Integer::toString).collect(Collectors.joining(", "));
-        try (TestCluster cluster = TestCluster.startFromFile(directory, configurationFile);
+        try (TestCluster cluster = startCluster(directory);
                 Connection connection = cluster.openConnection(NODE_ID)) {
-            TestCluster.executeSql(connection, "CREATE TABLE documents (id int PRIMARY KEY, status int, body text)");
-            for (int firstId = 1; firstId < 10_000; firstId += 500) {
-                TestCluster.executeSql(
-                        connection,
-                        "INSERT INTO documents SELECT i, 0, repeat(md5(i::text), 750) FROM generate_series(%d, %d) i"
-                                .formatted(firstId, firstId + 499));
-            }
+            createDocuments(connection);
             for (String sql : List.of(
                     "CREATE TABLE changes AS SELECT generate_series(1, 150000) AS id",
                     "UPDATE documents SET status = status + 1 WHERE id IN (" + keys + ")",
@@ -46,6 +35,46 @@ class WideRowTest {
                             "SELECT count(*) FROM documents WHERE status = 2 AND length(body) = 24000 AND starts_with(body, md5(id::text)) AND id IN ("
                                     + keys + ")"))
                     .isEqualTo(10_000);
+            for (int firstId = 1; firstId < 10_000; firstId += 500) {
+                assertThat(TestCluster.queryLong(
+                                connection,
+                                "SELECT count(*) FROM documents WHERE id BETWEEN %d AND %d AND body = repeat(md5(id::text), 750)"
+                                        .formatted(firstId, firstId + 499)))
+                        .isEqualTo(500);
+            }
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "memory")
+    void functionsReadWideValues(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = startCluster(directory);
+                Connection connection = cluster.openConnection(NODE_ID)) {
+            createDocuments(connection);
+            assertThat(TestCluster.queryLong(
+                            connection,
+                            "SELECT sum(length(jsonb_build_object('b', format('%s', body))::text)) FROM documents"))
+                    .isEqualTo(10_000L * 24_009);
+        }
+    }
+
+    private static TestCluster startCluster(Path directory) throws Exception {
+        Path configurationFile = Files.writeString(directory.resolve("test.toml"), """
+                [local]
+                pin_cores = false
+                group_defaults = { heap_mb = 1024 }
+                groups = { etl.nodes = 0, dashboards.nodes = 0, science.nodes = 0, dev.nodes = 0 }
+                """);
+        return TestCluster.startFromFile(directory, configurationFile);
+    }
+
+    private static void createDocuments(Connection connection) throws Exception {
+        TestCluster.executeSql(connection, "CREATE TABLE documents (id int PRIMARY KEY, status int, body text)");
+        for (int firstId = 1; firstId < 10_000; firstId += 500) {
+            TestCluster.executeSql(
+                    connection,
+                    "INSERT INTO documents SELECT i, 0, repeat(md5(i::text), 750) FROM generate_series(%d, %d) i"
+                            .formatted(firstId, firstId + 499));
         }
     }
 }
