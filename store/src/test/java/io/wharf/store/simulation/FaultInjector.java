@@ -24,6 +24,7 @@ final class FaultInjector {
     private boolean omitsLastWitness;
     private boolean hasMovingOutage;
     private boolean hasPartialDiskFaults;
+    private boolean hasFenceFaults;
     private int diskFaultCount;
     private int restartsUnderExclusion;
 
@@ -53,6 +54,11 @@ final class FaultInjector {
         hasPartialDiskFaults = true;
     }
 
+    /** Adds restarts between prepare and accept, without which few runs depend on the fence. */
+    void enableFenceFaults() {
+        hasFenceFaults = true;
+    }
+
     /** Leaves the last witness out of the configuration until a restart of all nodes after {@code delayNanos}. */
     void addLastWitnessLater(long delayNanos) {
         omitsLastWitness = true;
@@ -80,6 +86,9 @@ final class FaultInjector {
         int index = nodes.get(firstChoice).isComplete() ? firstChoice : random.nextInt(nodes.size());
         SimulatedNode node = nodes.get(index);
         long durationNanos = random.nextLong(random.nextInt(3) == 0 ? 6_000_000_000L : 200_000_000L);
+        if (hasFenceFaults && random.nextInt(12) == 0) {
+            restartBetweenPrepareAndAccept();
+        }
         switch (random.nextInt(13)) {
             case 12 -> startMovingOutage();
             case 0, 1, 2 -> restartNode(index, durationNanos);
@@ -95,6 +104,21 @@ final class FaultInjector {
                 loop.scheduleAction(durationNanos, () -> node.getDisk().setFull(false));
             }
         }
+    }
+
+    /** Pauses each client at its next prepare, and meanwhile restarts all nodes, which forget their promises. */
+    private void restartBetweenPrepareAndAccept() {
+        network.setRequestListener((host, request) -> {
+            if (request.hasPrepare() && host >= nodes.size()) {
+                clients.get(host - nodes.size()).pauseProcess(random.nextLong(1_000_000_000L, 1_800_000_000L));
+            }
+        });
+        loop.scheduleAction(400_000_000, () -> {
+            network.setRequestListener((_, _) -> {});
+            if (!isStopped) {
+                IntStream.range(0, nodes.size()).forEach(index -> restartNode(index, 0));
+            }
+        });
     }
 
     /** Aims a fault at the current step of a move, which is too short for the random faults to hit often. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -19,6 +20,7 @@ final class SimulatedNetwork {
     private final PlantedBug bug;
     private final Map<List<Integer>, Long> cutEndNanos = new HashMap<>();
     private Predicate<Request> dropFilter = _ -> false;
+    private BiConsumer<Integer, Request> requestListener = (_, _) -> {};
     private double lossProbability;
     private double longDelayProbability;
 
@@ -40,6 +42,11 @@ final class SimulatedNetwork {
         dropFilter = filter;
     }
 
+    /** {@code listener} receives each request with the host that sends it. */
+    void setRequestListener(BiConsumer<Integer, Request> listener) {
+        requestListener = listener;
+    }
+
     void healNetwork() {
         cutEndNanos.clear();
         lossProbability = 0;
@@ -47,6 +54,7 @@ final class SimulatedNetwork {
     }
 
     void callNode(int host, int nodeIndex, Request request, Consumer<Reply> replyConsumer) {
+        requestListener.accept(host, request);
         if (dropFilter.test(request)) {
             return;
         }

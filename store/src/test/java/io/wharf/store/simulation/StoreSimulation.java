@@ -104,6 +104,9 @@ final class StoreSimulation {
                         IntStream.range(0, initialLayout.getMap().getNodesCount() + spareNodeCount),
                         IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex))
                 .forEach(node -> nodes.add(new SimulatedNode(initialLayout, witnessCount, node, random, bug)));
+        if (bug == PlantedBug.NO_FENCE || (bug == PlantedBug.NONE && !hasPartialDiskFaults && witnessCount == 0)) {
+            faults.enableFenceFaults();
+        }
         prefersOutages = (bug == PlantedBug.NONE && random.nextBoolean()) || bug.needsWitness();
         checksProgress =
                 bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
