@@ -59,11 +59,32 @@ class RecoveryScenarioTest {
     void rebuildsVoterThatIsLostDuringAHandover(int witnessCount) {
         startCluster(3, 4, witnessCount);
         putKeys("before-", 40);
-        int lostNode = crashVoterDuringHandover();
+        int lostNode = crashVoterDuringHandover(false);
 
         runClient(router -> new StoreMembership(router).removeNode(lostNode, true));
 
         awaitCondition(() -> getLayout(3).listNodes(MapNode.State.REMOVED).contains(lostNode));
+        assertKeyCount("before-", 40);
+    }
+
+    /** Without witnesses, the shard that would record the loss has no quorum. */
+    @Test
+    void needsAReplacementAtTheSameAddressForAVoterOfTheMovingMap() {
+        startCluster(3, 4, 0);
+        putKeys("before-", 40);
+        runClient(router -> {
+            StoreMembership membership = new StoreMembership(router);
+            membership.addNode(3, "spare:3");
+            membership.removeNode(0, false);
+        });
+        int lostNode = crashVoterDuringHandover(true);
+        runClient(router -> assertThatThrownBy(() -> new StoreMembership(router).removeNode(lostNode, true))
+                .isInstanceOf(StoreUnavailableException.class));
+
+        nodes.get(lostNode).emptyDisk();
+        faults.startNode(lostNode);
+
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
         assertKeyCount("before-", 40);
     }
 
@@ -72,7 +93,7 @@ class RecoveryScenarioTest {
         startCluster(3, 4, 1);
         putKeys("before-", 40);
 
-        crashVoterDuringHandover();
+        crashVoterDuringHandover(false);
 
         assertKeyCount("before-", 40);
         putKeys("after-", 40);
@@ -298,13 +319,13 @@ class RecoveryScenarioTest {
         faults = new FaultInjector(loop, random, network, nodes, List.of());
     }
 
-    /** Adds node 3, and returns the voter that crashed in step 2 of the move of a shard that does not hold the map. */
+    /** Adds node 3, and returns the voter that crashed in step 2 of the move of a shard. */
     @CanIgnoreReturnValue
-    private int crashVoterDuringHandover() {
+    private int crashVoterDuringHandover(boolean holdsMap) {
         runClient(router -> new StoreMembership(router).addNode(3, "spare:3"));
         Supplier<Optional<MapShard>> movingShard = () -> nodes.get(3).getMap().getShardsList().stream()
-                .filter(shard ->
-                        shard.hasDeparting() && !shard.equals(getLayout(3).getShard(MapRegister.KEY)))
+                .filter(shard -> shard.hasDeparting()
+                        && holdsMap == shard.equals(getLayout(3).getShard(MapRegister.KEY)))
                 .findFirst();
         awaitCondition(() -> movingShard.get().isPresent());
         MapShard shard = movingShard.get().orElseThrow();
