@@ -150,6 +150,11 @@ final class NodeDirectory {
         return getUsableBytes() >= config.reservedBytes() / 4;
     }
 
+    /** An exclusion completes every write that a full node has missed, which must not exhaust its reserve. */
+    long getMaxCompletionBytes() {
+        return config.reservedBytes() / 32;
+    }
+
     boolean hasSpaceForMetadata() {
         return getUsableBytes() >= config.reservedBytes() / 16;
     }

@@ -59,6 +59,9 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private final SequenceFile sequenceFile;
     private long batchNumber;
 
+    /** The bytes of the completions since the disk last had space. */
+    private long completionBytes;
+
     RocksRowStore(NodeDirectory directory) throws IOException {
         this(directory, directory.openRecordsDirectory());
     }
@@ -239,6 +242,9 @@ final class RocksRowStore implements RowStore, AutoCloseable {
             batch.put(metadataFamily, encodeBatchKey(batchNumber + 1), new byte[0]);
             database.write(syncedWrite, batch);
             batchNumber++;
+            if (completionBytes > 0 && hasSpace()) {
+                completionBytes = 0;
+            }
             sequenceFile.writeSequenceNumber(database.getLatestSequenceNumber());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -255,6 +261,15 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     @Override
     public boolean hasReservedSpace() {
         return directory.hasSpaceForMetadata();
+    }
+
+    @Override
+    public boolean tryAdmitCompletion(long sizeBytes) {
+        if (!hasReservedSpace() || completionBytes + sizeBytes > directory.getMaxCompletionBytes()) {
+            return false;
+        }
+        completionBytes += sizeBytes;
+        return true;
     }
 
     /** Closes the database. No other method may be running. */

@@ -141,7 +141,7 @@ final class Acceptor {
         }
         // A key cannot be read until a write that one replica has accepted is finished.
         boolean finishesWrite = !record.getValue().getWriteId().equals(record.getBallot());
-        if (!finishesWrite && !hasSpaceFor(current, record)) {
+        if (!hasSpaceFor(current, record) && !(finishesWrite && rows.tryAdmitCompletion(record.getSerializedSize()))) {
             return createReply(Code.NO_SPACE);
         }
         replaceRecord(current, record);

@@ -25,4 +25,7 @@ public interface RowStore {
 
     /** Returns whether the last part of the disk, which only metadata may use, has space. */
     boolean hasReservedSpace();
+
+    /** Returns whether a full disk admits {@code sizeBytes} to finish a write that another replica has accepted, and counts them. */
+    boolean tryAdmitCompletion(long sizeBytes);
 }

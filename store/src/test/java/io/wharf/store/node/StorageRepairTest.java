@@ -1,11 +1,15 @@
 package io.wharf.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.wharf.store.ObjectStore;
 import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,19 @@ class StorageRepairTest extends StorageClusterFixture {
 
         AWAIT.untilAsserted(() -> assertThat(listFiles(0, "blobs")).isEmpty());
         AWAIT.until(() -> cluster.getStatus(0).state() == StorageNodeStatus.State.RECOVERING);
+    }
+
+    @Test
+    void keepsTheReserveOfAFullNodeFromTheWritesThatItMissed() {
+        cluster.stopNode(0);
+        cluster.startNode(cluster.getConfig(0).withReservedBytes(Long.MAX_VALUE));
+        cluster.awaitUp(0);
+        putObject("missed", 1000);
+
+        cluster.stopNode(1);
+
+        ObjectStore shortTimeoutStore = cluster.createClient(Duration.ofSeconds(2));
+        assertThatThrownBy(() -> shortTimeoutStore.getObject("missed")).isInstanceOf(StoreUnavailableException.class);
     }
 
     @Test

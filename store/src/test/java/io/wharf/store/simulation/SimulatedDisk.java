@@ -92,6 +92,11 @@ final class SimulatedDisk implements RowStore, BlobStore {
     }
 
     @Override
+    public boolean tryAdmitCompletion(long sizeBytes) {
+        return true;
+    }
+
+    @Override
     public boolean hasSpace() {
         return !full;
     }
