@@ -1,0 +1,76 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.wharf.cluster.harness.KnownIssue;
+import io.wharf.cluster.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The storage nodes that run cannot rule out the loss of a write, and so do not serve. */
+class StorageKnownIssuesTest {
+    private static final String WRITES_RESUME = "writes resume within 15 s";
+
+    @Test
+    @KnownIssue(failurePattern = WRITES_RESUME)
+    void servesWithoutTheOnlyWitnessAndOneNode(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.killNode("witness");
+            cluster.killNode("storage-0");
+
+            assertWritesResume(cluster);
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = WRITES_RESUME)
+    void servesAfterTheExcludedNodeAndOneOtherRestart(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.killNode("storage-0");
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> cluster.readMetric("storage-1", "wharf_storage_excluded_nodes") > 0);
+            cluster.killNode("storage-1");
+            cluster.killNode("storage-2");
+            List.of("storage-0", "storage-1").forEach(cluster::startNode);
+
+            assertWritesResume(cluster);
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = WRITES_RESUME)
+    void servesWithOneUnreadableManifestAndOneEmptyDisk(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.killNode("storage-0");
+            cluster.killNode("storage-1");
+            MoreFiles.deleteRecursively(
+                    cluster.getDirectory().resolve("storage-0/data"), RecursiveDeleteOption.ALLOW_INSECURE);
+            Files.writeString(cluster.getDirectory().resolve("storage-1/data/records/CURRENT"), "corrupt");
+            List.of("storage-0", "storage-1").forEach(cluster::startNode);
+
+            assertWritesResume(cluster);
+        }
+    }
+
+    private static void assertWritesResume(TestCluster cluster) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+        boolean isWritten = false;
+        for (int attempt = 0; !isWritten && System.nanoTime() - deadlineNanos < 0; attempt++) {
+            try {
+                cluster.executeSql("ingest-0", "CREATE TABLE attempt_" + attempt + " (id int)");
+                isWritten = true;
+            } catch (SQLException e) {
+                Thread.sleep(200);
+            }
+        }
+        assertThat(isWritten).as(WRITES_RESUME).isTrue();
+    }
+}
