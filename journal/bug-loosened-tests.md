@@ -1,6 +1,7 @@
 # Six tests had been loosened
 
-Found by a model's review of the history. None hid a defect: each passed once it was strict again.
+Found by a model's review of the history. The stricter forms below found no defect. A second model checked them: only those of d751ef40 and 6e23fe52 are as strict as the
+originals. The others are stricter than before, but still weaker than the originals, and the clients of the other benchmarks still skip a node.
 
 | Commit | What it loosened | Now |
 |---|---|---|

@@ -20,6 +20,7 @@ import io.wharf.common.rpc.RpcException;
 import io.wharf.common.rpc.RpcTransport;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -149,6 +150,24 @@ class FailureDetectionTest extends InProcessCluster {
         network.isolateNode("ingest-0");
 
         waitUntil(() -> watcher.ownsDatabase(counters));
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "epoch during the partition")
+    void twoHalvesOfAClusterDoNotAlternateAsOwners() {
+        setOptions(AUTOMATIC_FAILOVER);
+        startNode("ingest-0").createCounters(DATABASE);
+        List.of("ingest-1", "etl-0", "etl-1").forEach(this::startNode);
+
+        for (String ingestId : List.of("ingest-0", "ingest-1")) {
+            for (String etlId : List.of("etl-0", "etl-1")) {
+                network.cutLink(ingestId, etlId);
+                network.cutLink(etlId, ingestId);
+            }
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(15));
+
+        assertThat(readLease(DATABASE).epoch()).as("epoch during the partition").isLessThanOrEqualTo(2);
     }
 
     @Test
