@@ -11,7 +11,7 @@ for the end of the transaction.
 **Fix.** `SessionPolicies` keeps changes of roles until the implicit transaction commits, and `ALTER DATABASE` waits for it too. Refusing them in
 query strings would have broken setup scripts. `DROP DATABASE` and `DISCARD ALL` must end their query string. Only statements on roles and databases
 may follow `CREATE DATABASE`, and their failure is 40003. An extended COPY commits at the next Sync. A query string that changes both roles and its
-database still makes two writes: a failure between them is 40003 or a closed connection, and leaves the roles unchanged.
+database still made two writes; see [its fix](bug-roles-and-tables-apply-by-half.md).
 
 **Cost.** Query strings that PostgreSQL also refuses now get 25001.
 

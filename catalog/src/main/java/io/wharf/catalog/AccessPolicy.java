@@ -1,5 +1,6 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.wharf.data.AccessList;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -10,15 +11,28 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roles of a cluster, and the grants on its databases and compute groups. Immutable. They form one conditional object, so that a change is atomic and a node
  * learns of any change with one request.
  *
  * @param accessLists by object key; an object without an entry has the default list of its kind
+ * @param pendingPolicy optional, and present only in the stored object; the other methods that return a policy omit it
  */
-public record AccessPolicy(Map<String, Role> roles, Map<String, AccessList> accessLists) {
+public record AccessPolicy(
+        Map<String, Role> roles,
+        Map<String, AccessList> accessLists,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PendingPolicy pendingPolicy) {
     public static final AccessPolicy EMPTY = new AccessPolicy(Map.of(), Map.of());
+
+    public AccessPolicy(Map<String, Role> roles, Map<String, AccessList> accessLists) {
+        this(roles, accessLists, null);
+    }
+
+    public AccessPolicy withPendingPolicy(@Nullable PendingPolicy pending) {
+        return new AccessPolicy(roles, accessLists, pending);
+    }
 
     public Optional<Role> findRole(String name) {
         return Optional.ofNullable(roles.get(name));

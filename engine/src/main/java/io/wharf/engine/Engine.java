@@ -8,6 +8,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
 import io.wharf.engine.access.AccessMigration;
 import io.wharf.engine.access.PolicyCache;
+import io.wharf.engine.access.PolicyCommitter;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
@@ -67,7 +68,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new StatementCache(executor),
                 new WriteAdmission(options.writeLimits()),
                 new SessionMemory(options.sessionLimits()),
-                new PolicyCache(catalog),
+                new PolicyCache(new PolicyCommitter(catalog, commitService)),
                 new TemporarySchemas(catalog, commitService),
                 sessions,
                 new SessionCanceller(sessions, commitService),

@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,11 @@ final class TestCluster implements AutoCloseable {
     /** Each upload of a data file waits for this future. */
     volatile CompletableFuture<Void> uploadRelease = CompletableFuture.completedFuture(null);
 
+    /** These receive the key of each put. */
+    volatile Consumer<String> beforePut = _ -> {};
+
+    volatile Consumer<String> afterPut = _ -> {};
+
     private final ObjectStore store = Reflection.newProxy(ObjectStore.class, new InvocationHandler() {
         private final ObjectStore delegate = new InMemoryObjectStore();
 
@@ -65,10 +71,17 @@ final class TestCluster implements AutoCloseable {
             if (!storageAvailable) {
                 throw new StoreUnavailableException("injected outage", null);
             }
-            if (method.getName().startsWith("put") && arguments[0].toString().endsWith(".parquet")) {
+            if (!method.getName().startsWith("put")) {
+                return method.invoke(delegate, arguments);
+            }
+            String key = arguments[0].toString();
+            if (key.endsWith(".parquet")) {
                 uploadRelease.join();
             }
-            return method.invoke(delegate, arguments);
+            beforePut.accept(key);
+            Object result = method.invoke(delegate, arguments);
+            afterPut.accept(key);
+            return result;
         }
     });
     private final Catalog catalog = new Catalog(store);

@@ -163,6 +163,7 @@ final class PersistentCatalog implements SchemaCatalog {
             case AccessKey.Relation relation -> relationsById.containsKey(relation.relationId());
             case AccessKey.DefaultPrivileges defaults ->
                 defaults.schemaName() == null || schemaNames.contains(defaults.schemaName());
+            case AccessKey.PolicyDecision _ -> true;
         };
         if (!objectExists || !Objects.equals(accessLists.get(change.key()), change.expected())) {
             throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner or grants have changed");

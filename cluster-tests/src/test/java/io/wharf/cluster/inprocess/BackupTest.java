@@ -7,7 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.PendingPolicy;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.data.AccessList;
 import io.wharf.maintenance.backup.BackupManifest;
@@ -17,6 +19,7 @@ import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.Workspace;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +117,21 @@ class BackupTest extends InProcessCluster {
         });
 
         assertThat(writeBackup(source).policy().accessLists()).containsKey(prefix + (changeCount.get() - 1));
+    }
+
+    @Test
+    void includesAPendingPolicyOnlyIfItsDatabaseHasCommittedIt() throws IOException {
+        PendingPolicy pending = new PendingPolicy(
+                "id", counters.database.getId(), null, AccessPolicy.EMPTY.putAccessList("group/etl", PRIVATE_LIST));
+        catalog.updateAccessPolicy(policy -> policy.withPendingPolicy(pending));
+        assertThat(writeBackup(source).policy()).isEqualTo(AccessPolicy.EMPTY);
+
+        try (PinnedSnapshot pin = counters.database.acquireSnapshot(0, true)) {
+            counters.database.commitTransaction(
+                    Workspace.begin(pin.getState()).applySchemaChanges(List.of(pending.createDecision("id"))),
+                    Workspace::rebase);
+        }
+        assertThat(writeBackup(source).policy()).isEqualTo(pending.policy());
     }
 
     @Test

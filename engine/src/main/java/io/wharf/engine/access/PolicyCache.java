@@ -2,7 +2,8 @@ package io.wharf.engine.access;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.AccessPolicy;
-import io.wharf.catalog.Catalog;
+import io.wharf.catalog.PendingPolicy;
+import io.wharf.commit.Database;
 import io.wharf.store.StoreUnavailableException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,13 +24,13 @@ public final class PolicyCache implements PolicyStore {
 
     private record Copy(AccessPolicy policy, long requestNanos) {}
 
-    private final Catalog catalog;
+    private final PolicyCommitter committer;
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private final ReentrantLock readLock = new ReentrantLock();
     private volatile Copy copy = new Copy(AccessPolicy.EMPTY, System.nanoTime() - MAX_AGE_NANOS);
 
-    public PolicyCache(Catalog catalog) {
-        this.catalog = catalog;
+    public PolicyCache(PolicyCommitter committer) {
+        this.committer = committer;
     }
 
     @Override
@@ -55,7 +56,18 @@ public final class PolicyCache implements PolicyStore {
 
     @Override
     public void updatePolicy(UnaryOperator<AccessPolicy> update) {
-        catalog.updateAccessPolicy(update);
+        committer.updatePolicy(update);
+        readCurrentPolicy();
+    }
+
+    /** See {@link PolicyCommitter#preparePolicy}. */
+    public PendingPolicy preparePolicy(Database database, UnaryOperator<AccessPolicy> update) {
+        return committer.preparePolicy(database, update);
+    }
+
+    /** Applies or discards {@code pending}. Later reads of this store reflect that. */
+    public void finishPolicy(PendingPolicy pending, boolean committed) {
+        committer.finishPolicy(pending, committed);
         readCurrentPolicy();
     }
 
@@ -64,7 +76,7 @@ public final class PolicyCache implements PolicyStore {
         try {
             if (copy.requestNanos() - minRequestNanos < 0) {
                 long requestNanos = System.nanoTime();
-                AccessPolicy policy = catalog.readAccessPolicy();
+                AccessPolicy policy = committer.readPolicy();
                 copy = new Copy(policy.equals(copy.policy()) ? copy.policy() : policy, requestNanos);
             }
             return copy.policy();

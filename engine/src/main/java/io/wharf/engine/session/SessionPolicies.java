@@ -67,7 +67,7 @@ final class SessionPolicies implements PolicyStore {
         return current.changed;
     }
 
-    private AccessPolicy applyUpdates(AccessPolicy committed) {
+    AccessPolicy applyUpdates(AccessPolicy committed) {
         AccessPolicy policy = committed;
         for (UnaryOperator<AccessPolicy> update : updates) {
             policy = update.apply(policy);

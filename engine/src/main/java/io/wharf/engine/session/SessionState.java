@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.catalog.PendingPolicy;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -183,11 +184,36 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     @Override
-    public void commitClusterChanges() {
-        if (policies.hasChanges()) {
+    public void commitChanges(Transaction transaction) {
+        if (!policies.hasChanges()) {
+            transaction.commitChanges();
+        } else if (transaction.hasChanges()) {
+            commitWithPolicy(transaction);
+        } else {
             commitToSharedCatalog(policies::commitChanges);
         }
         databaseChanges.forEach(this::commitToSharedCatalog);
+    }
+
+    private void commitWithPolicy(Transaction transaction) {
+        PendingPolicy pending = services.policies().preparePolicy(database.getDatabase(), policies::applyUpdates);
+        try {
+            transaction.commitWithPolicy(pending);
+        } catch (WharfException | StoreUnavailableException e) {
+            if (!database.mayHaveCommitted()) {
+                discardPolicy(pending);
+            }
+            throw e;
+        }
+        commitToSharedCatalog(() -> services.policies().finishPolicy(pending, true));
+    }
+
+    private void discardPolicy(PendingPolicy pending) {
+        try {
+            services.policies().finishPolicy(pending, false);
+        } catch (WharfException | StoreUnavailableException e) {
+            LOGGER.debug("The pending policy {} remains until a node aborts it", pending.id(), e);
+        }
     }
 
     /** Runs {@code change}, which writes to the shared catalog in storage. */

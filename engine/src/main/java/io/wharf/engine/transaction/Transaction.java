@@ -1,6 +1,8 @@
 package io.wharf.engine.transaction;
 
+import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.Rebaser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -339,7 +341,7 @@ public final class Transaction {
         workspace = savedChanges.get(savepointIndex);
     }
 
-    void commitChanges() {
+    public void commitChanges() {
         committing = true;
         if (workspace == null || !workspace.hasChanges()) {
             return;
@@ -363,8 +365,33 @@ public final class Transaction {
             }
             workspace = translateErrors(() -> log.rerunWrites(getWorkspace()), isImplicitWriteBatch());
         }
-        database.commitWorkspace(
-                addReads(workspace), (changes, newer) -> rebaseChanges(changes, newer, isImplicitWriteBatch()));
+        commitWorkspace(addReads(workspace), this::rebaseCommit);
+    }
+
+    /** Commits the changes, of which there are some, together with the decision that makes {@code pending} take effect. */
+    public void commitWithPolicy(PendingPolicy pending) {
+        committing = true;
+        roleChecks.values().forEach(Runnable::run);
+        Rebaser rebaser = (changes, newer) -> {
+            Workspace rebased = rebaseCommit(changes, newer);
+            return pending.id()
+                            .equals(PendingPolicy.findDecisionId(
+                                    rebased.getSnapshot().getCatalog()))
+                    ? rebased
+                    : rebased.applySchemaChanges(List.of(pending.createDecision(pending.id())));
+        };
+        // The snapshot may lack the decision that this one replaces.
+        try (PinnedSnapshot head = database.acquireSnapshot(false)) {
+            commitWorkspace(rebaser.rebase(addReads(getWorkspace()), head.getState()), rebaser);
+        }
+    }
+
+    private Workspace rebaseCommit(Workspace changes, DatabaseState newer) {
+        return rebaseChanges(changes, newer, isImplicitWriteBatch());
+    }
+
+    private void commitWorkspace(Workspace changes, Rebaser rebaser) {
+        database.commitWorkspace(changes, rebaser);
         if (stagedAccessEdit) {
             // A revocation applies to the other sessions of this node before it is acknowledged.
             database.awaitOwnCommits();

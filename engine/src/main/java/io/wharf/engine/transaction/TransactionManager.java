@@ -21,8 +21,8 @@ public final class TransactionManager {
         /** Runs while the snapshot is still pinned. An exception rolls the transaction back. */
         void prepareCommit();
 
-        /** Runs after the changes to the database have committed. */
-        void commitClusterChanges();
+        /** Commits the changes of {@code transaction}, and those to the shared catalog. */
+        void commitChanges(Transaction transaction);
 
         void finishTransaction(boolean committed);
 
@@ -88,8 +88,7 @@ public final class TransactionManager {
         boolean committed = false;
         try {
             listener.prepareCommit();
-            transaction.commitChanges();
-            listener.commitClusterChanges();
+            listener.commitChanges(transaction);
             committed = true;
         } finally {
             finishTransaction(committed);

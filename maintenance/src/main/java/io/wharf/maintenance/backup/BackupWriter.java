@@ -6,6 +6,7 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.JsonObjects;
+import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryRetention;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +51,9 @@ public final class BackupWriter {
     private final BackupLocation location;
     private final Set<String> verifiedKeys = ConcurrentHashMap.newKeySet();
     private final AtomicLong copiedBytes = new AtomicLong();
+
+    /** The decision ids in the copied snapshots. */
+    private final Set<String> decisionIds = new HashSet<>();
 
     /** Checkpoints and counters are not shared between backups. */
     private final String privatePrefix = "logs/" + UUID.randomUUID() + "/";
@@ -86,6 +91,10 @@ public final class BackupWriter {
                 .map(DatabaseRecord::id)
                 .collect(Collectors.toSet());
         databases.removeIf(database -> !liveIds.contains(database.id()));
+        PendingPolicy pending = policy.pendingPolicy();
+        if (pending != null && decisionIds.contains(pending.id())) {
+            policy = pending.policy();
+        }
         BackupManifest manifest = new BackupManifest(
                 name,
                 addMigratedLists(policy, earlierPolicy, liveIds),
@@ -120,7 +129,13 @@ public final class BackupWriter {
             try {
                 return Optional.of(StorageVerifier.replayWholeLog(log, tableStorage))
                         .filter(head -> !head.isDropped())
-                        .map(head -> copySnapshot(database, log, root, head));
+                        .map(head -> {
+                            BackupManifest.Database copy = copySnapshot(database, log, root, head);
+                            Optional.ofNullable(PendingPolicy.findDecisionId(
+                                            head.state().getCatalog()))
+                                    .ifPresent(decisionIds::add);
+                            return copy;
+                        });
             } catch (WharfException exception) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root)) {
                     throw exception;

@@ -24,6 +24,7 @@ public final class AccessEncoding {
         switch (key) {
             case AccessKey.Schema schema -> builder.setSchemaName(schema.schemaName());
             case AccessKey.Relation relation -> builder.setRelationId(relation.relationId());
+            case AccessKey.PolicyDecision _ -> builder.setPolicyDecision(true);
             case AccessKey.DefaultPrivileges defaults -> {
                 builder.getDefaultPrivilegesBuilder().setRoleId(defaults.roleId());
                 Optional.ofNullable(defaults.schemaName())
@@ -42,6 +43,7 @@ public final class AccessEncoding {
                 yield new AccessKey.DefaultPrivileges(
                         defaults.getRoleId(), defaults.hasSchemaName() ? defaults.getSchemaName() : null);
             }
+            case POLICY_DECISION -> new AccessKey.PolicyDecision();
             case KIND_NOT_SET -> throw new WharfException(SqlState.DATA_CORRUPTED, "access key has an unknown kind");
         };
     }

@@ -1,0 +1,170 @@
+package io.wharf.engine.access;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.Catalog;
+import io.wharf.catalog.PendingPolicy;
+import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SchemaChange;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.Workspace;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and changes the stored {@link AccessPolicy}. A transaction that also changes its database commits in two phases,
+ * through a {@link PendingPolicy}, and any node finishes the second phase after a failure. Thread-safe.
+ */
+public final class PolicyCommitter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PolicyCommitter.class);
+
+    /** A change of the policy aborts a pending one that has stayed undecided for this long. */
+    private static final Duration CONTENDED_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration ABANDONED_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private enum Outcome {
+        UNDECIDED,
+        COMMITTED,
+        ABORTED
+    }
+
+    private record Observation(String pendingId, long firstSeenNanos) {}
+
+    private final Catalog catalog;
+    private final CommitService commitService;
+    private volatile @Nullable Observation undecidedPolicy;
+
+    public PolicyCommitter(Catalog catalog, CommitService commitService) {
+        this.catalog = catalog;
+        this.commitService = commitService;
+    }
+
+    /** Returns the policy in effect. A pending one is unacknowledged, so it may be omitted if its database is unreadable. */
+    AccessPolicy readPolicy() {
+        AccessPolicy stored = catalog.readAccessPolicy();
+        PendingPolicy pending = stored.pendingPolicy();
+        if (pending == null) {
+            undecidedPolicy = null;
+            return stored;
+        }
+        Outcome outcome = Outcome.UNDECIDED;
+        try {
+            outcome = readOutcome(pending);
+            resolvePending(pending, outcome, ABANDONED_TIMEOUT);
+        } catch (WharfException | StoreUnavailableException e) {
+            LOGGER.debug("The pending policy {} remains", pending.id(), e);
+        }
+        return outcome == Outcome.COMMITTED ? pending.policy() : stored.withPendingPolicy(null);
+    }
+
+    /** See {@link PolicyStore#updatePolicy}. */
+    void updatePolicy(UnaryOperator<AccessPolicy> update) {
+        var _ = updateExclusively(null, update);
+    }
+
+    /** Stores the result of {@code update} as a pending policy of {@code database}. After any failure, it never takes effect. */
+    PendingPolicy preparePolicy(Database database, UnaryOperator<AccessPolicy> update) {
+        String id = UUID.randomUUID().toString();
+        return Objects.requireNonNull(updateExclusively(
+                id,
+                policy -> policy.withPendingPolicy(
+                        new PendingPolicy(id, database.getId(), readDecisionId(database), update.apply(policy)))));
+    }
+
+    /** Applies or discards {@code pending}, unless another node has. */
+    void finishPolicy(PendingPolicy pending, boolean committed) {
+        catalog.updateAccessPolicy(stored -> {
+            PendingPolicy current = stored.pendingPolicy();
+            if (current == null
+                    || !current.id().equals(pending.id())
+                    || !Objects.equals(current.previousDecisionId(), pending.previousDecisionId())) {
+                return stored;
+            }
+            return committed ? pending.policy() : stored.withPendingPolicy(null);
+        });
+    }
+
+    /** Applies {@code update} once no policy is pending, and returns the pending policy {@code ownId} if it has added that. */
+    private @Nullable PendingPolicy updateExclusively(@Nullable String ownId, UnaryOperator<AccessPolicy> update) {
+        while (true) {
+            AtomicReference<@Nullable PendingPolicy> result = new AtomicReference<>();
+            catalog.updateAccessPolicy(stored -> {
+                AccessPolicy updated = stored.pendingPolicy() == null ? update.apply(stored) : stored;
+                result.set(updated.pendingPolicy());
+                return updated;
+            });
+            PendingPolicy pending = result.get();
+            if (pending == null || pending.id().equals(ownId)) {
+                return pending;
+            }
+            resolvePending(pending, readOutcome(pending), CONTENDED_TIMEOUT);
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    /** Finishes a decided policy, or aborts one that this node has seen undecided for {@code timeout}. */
+    private void resolvePending(PendingPolicy pending, Outcome outcome, Duration timeout) {
+        Observation observation = undecidedPolicy;
+        if (outcome != Outcome.UNDECIDED) {
+            finishPolicy(pending, outcome == Outcome.COMMITTED);
+        } else if (observation == null || !observation.pendingId.equals(pending.id())) {
+            undecidedPolicy = new Observation(pending.id(), System.nanoTime());
+        } else if (System.nanoTime() - observation.firstSeenNanos >= timeout.toNanos()) {
+            findDatabase(pending).ifPresent(database -> abortPolicy(pending, database));
+        }
+    }
+
+    private static void abortPolicy(PendingPolicy pending, Database database) {
+        SchemaChange decision = pending.createDecision(UUID.randomUUID().toString());
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            database.commitTransaction(
+                    Workspace.begin(pin.getState()).applySchemaChanges(List.of(decision)), Workspace::rebase);
+        } catch (WharfException e) {
+            if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                throw new WharfException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "an earlier change of roles waits for database \"%s\": %s"
+                                .formatted(database.getName(), e.getMessage()),
+                        e);
+            }
+        }
+    }
+
+    private Outcome readOutcome(PendingPolicy pending) {
+        Optional<Database> database = findDatabase(pending);
+        if (database.isEmpty()) {
+            return Outcome.ABORTED;
+        }
+        String decisionId = readDecisionId(database.get());
+        if (pending.id().equals(decisionId)) {
+            return Outcome.COMMITTED;
+        }
+        return Objects.equals(decisionId, pending.previousDecisionId()) ? Outcome.UNDECIDED : Outcome.ABORTED;
+    }
+
+    private Optional<Database> findDatabase(PendingPolicy pending) {
+        return Optional.ofNullable(catalog.readTopology().databases().get(pending.databaseId()))
+                .filter(record -> !record.dropped())
+                .map(commitService::getDatabase);
+    }
+
+    private static @Nullable String readDecisionId(Database database) {
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            return PendingPolicy.findDecisionId(pin.getState().getCatalog());
+        }
+    }
+}
