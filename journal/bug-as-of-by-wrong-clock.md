@@ -6,8 +6,8 @@
 
 **Cause.** The median cannot decide between two clocks, and `now()` is always the local one.
 
-**Fix.** A time gets 22023 on an outvoted node, and if it or the last commit is in the future by either middle clock. Refusing every time while two clocks differ was rejected, since the
-recorded times may all be right. Still open: times that a lone node, or one of two, has recorded by a wrong clock. Without a reference, that log equals a right one.
+**Fix.** A time gets 22023 on an outvoted node, and if it or the last commit is in the future by either middle clock. Times that were
+recorded by a wrong clock need [a reference](bug-commit-time-without-reference.md).
 
 **Cost.** Lookups by time fail on such nodes until the clock is corrected.
 

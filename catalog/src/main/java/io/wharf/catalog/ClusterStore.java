@@ -110,6 +110,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public List<ClockReading> readClocks() {
+        return storage.readClocks();
+    }
+
+    @Override
     public boolean verifiesRanges() {
         return storage.verifiesRanges();
     }

@@ -115,6 +115,7 @@ public final class CommitService implements AutoCloseable {
      * @throws StoreUnavailableException if the node cannot register
      */
     public static CommitService start(NodeAddress address, CommitEnvironment environment) {
+        environment.clock().sampleStorage(environment.store());
         RpcServer server = environment.transport().createServer();
         CommitService service;
         try {

@@ -2,6 +2,7 @@ package io.wharf.commit;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.commit.log.CommitTime;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.LogHead;
@@ -59,8 +60,9 @@ public final class DatabaseHistory {
 
     /** Returns the version that was the newest at {@code epochMicros}, by the cluster's clock, or throws 72000 or 22023. */
     public long findVersion(long epochMicros) {
-        long nowMicros = clock.readMicros();
-        if (clock.isOutvoted()) {
+        CommitTime now = clock.readTime();
+        long nowMicros = now.epochMicros();
+        if (clock.isOutvoted() || now.uncertaintyAfterMicros() > MAX_CLOCK_DIFFERENCE_MICROS) {
             throw new WharfException(
                             SqlState.INVALID_PARAMETER_VALUE,
                             "the time of AS OF is ambiguous: this node's clock, and so now(), differs from the cluster's")
@@ -72,11 +74,11 @@ public final class DatabaseHistory {
                             "The cluster's time is %s.".formatted(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS)));
         }
         LogHead head = confirmHead();
-        if (Math.max(epochMicros, head.commitMicros()) - clock.readEarliestMicros() > MAX_CLOCK_DIFFERENCE_MICROS) {
+        if (Math.max(epochMicros, head.commitMicros()) - now.getEarliestMicros() > MAX_CLOCK_DIFFERENCE_MICROS) {
             throw new WharfException(
                             SqlState.INVALID_PARAMETER_VALUE,
                             "the time of AS OF is ambiguous: it, or the time of the last commit, is in the future by another node's clock")
-                    .withHint("Correct the clocks of the compute nodes, or use VERSION AS OF.");
+                    .withHint("Correct the clocks of the compute and storage nodes, or use VERSION AS OF.");
         }
         return reader.findVersion(epochMicros, head, nowMicros, clock.getUptime());
     }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** A node's periodic work. Each task has a thread of its own, which neither user load nor another task can occupy. */
 final class NodeTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
-    private static final int TASK_COUNT = 5;
+    private static final int TASK_COUNT = 6;
 
     private final Catalog catalog;
     private final NodeServices node;
@@ -46,6 +46,12 @@ final class NodeTasks implements AutoCloseable {
                 () -> node.membership()
                         .getWriteProbe()
                         .probeIfSlow(node.owners().hasSlowOwner()));
+        scheduleTask(
+                "clock sampling",
+                interval.multipliedBy(4),
+                () -> node.environment()
+                        .clock()
+                        .sampleStorage(node.environment().store()));
         // The next two tasks never block, so they share the last thread.
         scheduleTask("pin publication", interval.multipliedBy(4), node.replicas()::refreshPins);
         scheduleTask("owner checks", interval.dividedBy(5), () -> {

@@ -87,6 +87,12 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
         return runRequest(() -> store.getRanges(key, ranges));
     }
 
+    /** One server can answer this without a majority, so it does not count as an answer of the store. */
+    @Override
+    public List<ClockReading> readClocks() {
+        return store.readClocks();
+    }
+
     @Override
     public boolean verifiesRanges() {
         return store.verifiesRanges();

@@ -22,6 +22,9 @@ public interface ObjectStore {
     /** Keys in ascending order. If {@code truncated}, more keys follow the last one. */
     record ObjectPage(List<ObjectSummary> objects, boolean truncated) {}
 
+    /** When the reading was returned, a server's wall clock was between {@code earliestMicros} and {@code latestMicros} since 1970. */
+    record ClockReading(long earliestMicros, long latestMicros) {}
+
     /** Creates or replaces the object and returns its ETag. */
     String putObject(String key, ByteString content);
 
@@ -64,6 +67,11 @@ public interface ObjectStore {
 
     /** Deletes the object if it exists. A deleted key can be created again. */
     void deleteObject(String key);
+
+    /** Reads the wall clocks of a few of the store's servers. A store without servers returns none. */
+    default List<ClockReading> readClocks() {
+        return List.of();
+    }
 
     /** Lists every key that begins with {@code prefix}. A failed page fails the whole listing. */
     default List<ObjectSummary> listAllObjects(String prefix) {

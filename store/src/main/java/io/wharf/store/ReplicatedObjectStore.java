@@ -1,5 +1,6 @@
 package io.wharf.store;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.common.rpc.RpcException;
 import io.wharf.common.rpc.RpcTransport;
@@ -15,10 +16,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The client of a cluster of storage nodes. One instance serves a whole process. */
 public final class ReplicatedObjectStore extends PaxosObjectStore implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration CLOCK_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_CLOCK_COUNT = 5;
 
     private final RpcEnvironment environment;
     private final ShardRouter router;
@@ -70,6 +76,36 @@ public final class ReplicatedObjectStore extends PaxosObjectStore implements Aut
         } catch (RpcException e) {
             return Optional.empty();
         }
+    }
+
+    /** Asks further nodes only if none of the first {@link #MAX_CLOCK_COUNT} answers. */
+    @Override
+    public List<ClockReading> readClocks() {
+        record Sample(long epochMicros, long receivedAtNanos) {}
+        for (List<Integer> nodes : Lists.partition(router.listNodes(), MAX_CLOCK_COUNT)) {
+            long startNanos = System.nanoTime();
+            List<Sample> samples = new CopyOnWriteArrayList<>();
+            nodes.stream()
+                    .flatMap(node -> environment.findClient(node).stream())
+                    .map(client -> client.callMethod(RpcEnvironment.STATUS_METHOD_ID, ByteString.EMPTY, CLOCK_TIMEOUT)
+                            .handle((reply, failure) -> failure == null
+                                    && samples.add(new Sample(
+                                            Messages.parseMessage(NodeStatus.parser(), reply)
+                                                    .getEpochMicros(),
+                                            System.nanoTime()))))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            long endNanos = System.nanoTime();
+            if (!samples.isEmpty()) {
+                return samples.stream()
+                        .map(sample -> new ClockReading(
+                                sample.epochMicros() + (endNanos - sample.receivedAtNanos()) / 1000,
+                                sample.epochMicros() + Math.ceilDiv(endNanos - startNanos, 1000)))
+                        .toList();
+            }
+        }
+        throw new StoreUnavailableException(
+                "no storage node reported its clock within %d ms".formatted(CLOCK_TIMEOUT.toMillis()), null);
     }
 
     @Override

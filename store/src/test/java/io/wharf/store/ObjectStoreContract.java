@@ -9,6 +9,8 @@ import io.wharf.store.ObjectStore.StoredObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -33,6 +35,17 @@ public abstract class ObjectStoreContract {
     private ObjectStore store;
 
     protected abstract ObjectStore getStore();
+
+    @Test
+    void reportsTheClocksOfItsServers() {
+        long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        List<ObjectStore.ClockReading> readings = getStore().readClocks();
+        long endMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
+        assertThat(readings.isEmpty()).isEqualTo(getStore() instanceof InMemoryObjectStore);
+        assertThat(readings)
+                .allMatch(reading -> reading.earliestMicros() <= endMicros && reading.latestMicros() >= startMicros);
+    }
 
     public static ByteString createRandomContent(int sizeBytes) {
         byte[] bytes = new byte[sizeBytes];

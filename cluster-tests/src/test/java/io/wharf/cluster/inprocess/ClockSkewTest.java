@@ -83,7 +83,7 @@ class ClockSkewTest extends InProcessCluster {
         assertThat(openLog(counters).readRoot().floorVersion()).isEqualTo(version);
     }
 
-    private static long readTrueMicros() {
+    static long readTrueMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }

@@ -5,6 +5,9 @@ import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,6 +43,7 @@ final class FaultyStore implements ObjectStore {
     private final List<Gate> gates = new CopyOnWriteArrayList<>();
     private final LongAdder requestCount = new LongAdder();
     private volatile Fault generalFault = Supplier::get;
+    private volatile List<Duration> clockOffsets = List.of();
 
     FaultyStore(ObjectStore store) {
         this.store = store;
@@ -47,6 +51,20 @@ final class FaultyStore implements ObjectStore {
 
     long getRequestCount() {
         return requestCount.sum();
+    }
+
+    /** Gives the store one server clock for each of {@code offsets} from the true time. */
+    void setClockOffsets(List<Duration> offsets) {
+        clockOffsets = offsets;
+    }
+
+    @Override
+    public List<ClockReading> readClocks() {
+        return clockOffsets.stream()
+                .map(offset ->
+                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(offset)))
+                .map(epochMicros -> new ClockReading(epochMicros, epochMicros))
+                .toList();
     }
 
     void injectOnce(Operation operation, String keyPart, Fault fault) {

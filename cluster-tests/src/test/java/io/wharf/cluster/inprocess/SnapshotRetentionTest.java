@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.NodePins;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.DatabaseHistory;
 import io.wharf.common.SqlState;
 import io.wharf.maintenance.collection.GarbageCollector;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,20 +121,6 @@ class SnapshotRetentionTest extends InProcessCluster {
 
         waitUntilAsserted(
                 () -> assertFailsWith(SqlState.INVALID_PARAMETER_VALUE, () -> history.findVersion(localMicros)));
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "the version at the requested time")
-    void aTimeExcludesLaterCommitsAfterTheOnlyClockWasBehind() {
-        owner.setWallClockOffset(Duration.ofHours(-2));
-        long expectedVersion = counters.putCounter(1, 1);
-        long epochMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-        counters.putCounter(1, 2);
-        owner.setWallClockOffset(Duration.ZERO);
-
-        assertThat(counters.database.getHistory().findVersion(epochMicros))
-                .as("the version at the requested time")
-                .isEqualTo(expectedVersion);
     }
 
     private NodePins.DatabasePins readOwnerPins() {

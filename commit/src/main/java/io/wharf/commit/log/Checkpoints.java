@@ -59,6 +59,7 @@ public final class Checkpoints {
                 .setEntryHash(head.entryHash())
                 .setRevokedUploads(head.revokedUploads())
                 .setCommitMicros(head.commitMicros())
+                .setUncertaintyAfterMicros(head.uncertaintyAfterMicros())
                 .addAllClockSteps(head.clockSteps())
                 .setLastSharingVersion(head.lastSharingVersion())
                 .setState(checkpoint.getRoot().toByteString())
@@ -94,9 +95,11 @@ public final class Checkpoints {
         return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage));
     }
 
-    /** Returns 0 if the checkpoint has been deleted or has no time. */
-    static long readCommitMicros(ManifestLog log, String key) {
-        return findManifest(log, key).map(CheckpointManifest::getCommitMicros).orElse(0L);
+    /** Returns the time of the checkpoint's last entry, or empty if the checkpoint has been deleted or has no time. */
+    public static Optional<CommitTime> findCommitTime(ManifestLog log, String key) {
+        return findManifest(log, key)
+                .filter(manifest -> manifest.getCommitMicros() != 0)
+                .map(manifest -> new CommitTime(manifest.getCommitMicros(), 0, manifest.getUncertaintyAfterMicros()));
     }
 
     private static LogHead loadHead(ManifestLog log, CheckpointManifest manifest, TableStorage tableStorage) {
@@ -107,6 +110,7 @@ public final class Checkpoints {
                 manifest.getEntryHash(),
                 manifest.getRevokedUploads(),
                 manifest.getCommitMicros(),
+                manifest.getUncertaintyAfterMicros(),
                 manifest.getClockStepsList(),
                 manifest.getLastSharingVersion());
     }

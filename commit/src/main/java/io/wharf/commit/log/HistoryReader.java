@@ -43,6 +43,14 @@ public final class HistoryReader {
         if (version.isEmpty() || (isBeforeCutoff && version.getAsLong() == 0)) {
             throw createExpiredError("the requested time");
         }
+        // True times rise along the log, so the two entries around the time decide whether the version is certain.
+        if (version.getAsLong() > 0) {
+            checkUnambiguous(
+                    epochMicros,
+                    findCommitTime(version.getAsLong(), head, log.readRoot())
+                            .orElseThrow(() -> createExpiredError("the requested time")));
+        }
+        checkUnambiguous(epochMicros, readNextCommitTime(version.getAsLong(), head));
         return version.getAsLong();
     }
 
@@ -62,7 +70,7 @@ public final class HistoryReader {
         LogRoot root = log.readRoot();
         if (version < root.floorVersion()
                 || (hasCutoff(root, uptime)
-                        && readNextCommitMicros(version, head) <= getCutoffMicros(root, nowMicros))) {
+                        && readNextCommitTime(version, head).epochMicros() <= getCutoffMicros(root, nowMicros))) {
             throw createExpiredError("version " + version);
         }
     }
@@ -117,7 +125,7 @@ public final class HistoryReader {
         long high = head.getVersion();
         while (low < high) {
             long middle = (low + high) >>> 1;
-            if (readNextCommitMicros(middle, head) <= epochMicros) {
+            if (readNextCommitTime(middle, head).epochMicros() <= epochMicros) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -126,37 +134,51 @@ public final class HistoryReader {
         if (log.readRoot().floorVersion() != root.floorVersion()) {
             return searchVersion(epochMicros, head, log.readRoot(), firstVersion);
         }
-        return isCommittedBy(low, epochMicros, root) ? OptionalLong.of(low) : OptionalLong.empty();
+        return low == 0
+                        || findCommitTime(low, head, root)
+                                .filter(time -> time.epochMicros() <= epochMicros)
+                                .isPresent()
+                ? OptionalLong.of(low)
+                : OptionalLong.empty();
     }
 
-    /** Returns false also if {@code version} was written by a release that recorded no commit times. */
-    private boolean isCommittedBy(long version, long epochMicros, LogRoot root) {
-        long commitMicros = version == 0
-                ? epochMicros
+    private static void checkUnambiguous(long epochMicros, CommitTime time) {
+        if (time.getEarliestMicros() <= epochMicros && epochMicros < time.getLatestMicros()) {
+            throw new WharfException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "the time of AS OF is ambiguous: the cluster's clocks disagreed at a commit, which was between %s and %s"
+                                    .formatted(
+                                            Instant.EPOCH.plus(time.getEarliestMicros(), ChronoUnit.MICROS),
+                                            Instant.EPOCH.plus(time.getLatestMicros(), ChronoUnit.MICROS)))
+                    .withHint("Use a time outside that range, or VERSION AS OF.");
+        }
+    }
+
+    /** Returns empty if {@code version} is trimmed, or was written by a release that recorded no commit times. */
+    private Optional<CommitTime> findCommitTime(long version, LogHead head, LogRoot root) {
+        Optional<CommitTime> time = version == head.getVersion()
+                ? Optional.of(new CommitTime(head.commitMicros(), 0, head.uncertaintyAfterMicros()))
                 : version > root.floorVersion()
-                        ? log.readEntry(version)
-                                .map(entry -> entry.entry().getCommitMicros())
-                                .orElse(0L)
+                        ? log.readEntry(version).map(CommitTime::fromEntry)
                         : listCheckpointKeys(version).stream()
                                 .findFirst()
-                                .map(key -> Checkpoints.readCommitMicros(log, key))
-                                .orElse(0L);
-        return commitMicros != 0 && commitMicros <= epochMicros;
+                                .flatMap(key -> Checkpoints.findCommitTime(log, key));
+        return time.filter(found -> found.epochMicros() != 0);
     }
 
     /**
      * Returns the time of the first entry after {@code version} that may change the state: 0 if it is trimmed or has no time, and
      * {@link Long#MAX_VALUE} if there is none.
      */
-    private long readNextCommitMicros(long version, LogHead head) {
+    private CommitTime readNextCommitTime(long version, LogHead head) {
         for (long next = version + 1; next <= head.getVersion(); next++) {
             Optional<StoredEntry> entry = log.readEntry(next);
             if (entry.isEmpty()
                     || !(entry.get().isFence() || entry.get().entry().getPlaceholder())) {
-                return entry.map(found -> found.entry().getCommitMicros()).orElse(0L);
+                return entry.map(CommitTime::fromEntry).orElse(new CommitTime(0, 0, 0));
             }
         }
-        return Long.MAX_VALUE;
+        return new CommitTime(Long.MAX_VALUE, 0, 0);
     }
 
     /** Returns the keys of the checkpoints from the floor up to {@code version}, newest first. Distant ones may be omitted. */

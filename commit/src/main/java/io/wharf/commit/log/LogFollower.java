@@ -37,6 +37,7 @@ public final class LogFollower {
                 0,
                 RevokedUploads.getDefaultInstance(),
                 0,
+                0,
                 List.of(),
                 0);
     }
@@ -129,7 +130,7 @@ public final class LogFollower {
             try {
                 if (root.dropped()) {
                     installHead(new LogHead(
-                            current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, List.of(), 0));
+                            current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, 0, List.of(), 0));
                 } else if (needsCheckpoint(current.getVersion(), root, entries)) {
                     installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
                 } else {

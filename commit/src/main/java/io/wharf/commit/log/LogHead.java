@@ -15,6 +15,7 @@ import java.util.List;
  *
  * @param entryHash the hash of the last entry, which the next entry must carry
  * @param commitMicros the time of the last entry that has one, or 0
+ * @param uncertaintyAfterMicros how much later than {@code commitMicros} that entry's true time may be
  * @param clockSteps the entries at which the time went backwards, in ascending order of version
  * @param lastSharingVersion the last entry that shares files between tables or versions, or 0
  */
@@ -24,6 +25,7 @@ public record LogHead(
         long entryHash,
         RevokedUploads revokedUploads,
         long commitMicros,
+        long uncertaintyAfterMicros,
         List<ClockStep> clockSteps,
         long lastSharingVersion) {
     /** The epoch of the fence that DROP DATABASE writes. No owner can follow it. */
@@ -55,6 +57,7 @@ public record LogHead(
                 Messages.getHash(next.content()),
                 entry.hasRevokedUploads() ? entry.getRevokedUploads() : revokedUploads,
                 newMicros,
+                entry.getCommitMicros() == 0 ? uncertaintyAfterMicros : entry.getUncertaintyAfterMicros(),
                 newMicros >= commitMicros
                         ? clockSteps
                         : ImmutableList.<ClockStep>builder()

@@ -1,5 +1,6 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.log.CommitTime;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
@@ -59,12 +60,16 @@ final class BatchValidator {
         if (batch.entry.getTransactionsCount() == 0 && !batch.entry.hasRevokedUploads()) {
             return new Decision(null, head, responses);
         }
-        long nowMicros = clock.readMicros();
+        CommitTime now = clock.readTime();
+        long nowMicros = now.epochMicros();
         // A time that is far ahead is not carried forward, or every commit would have a wrong time until it is reached.
         batch.entry.setCommitMicros(
                 head.commitMicros() - nowMicros > 2 * ClusterClock.TOLERANCE_MICROS
                         ? nowMicros
                         : Math.max(head.commitMicros() + 1, nowMicros));
+        batch.entry
+                .setUncertaintyBeforeMicros(now.uncertaintyBeforeMicros())
+                .setUncertaintyAfterMicros(now.uncertaintyAfterMicros());
         StoredEntry entry = StoredEntry.encodeEntry(batch.entry.build());
         return new Decision(entry, head.advanceTo(entry, batch.state), responses);
     }

@@ -13,6 +13,8 @@ import io.wharf.store.replica.NodeTasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +87,7 @@ final class NodeRuntime implements AutoCloseable {
         Optional<String> recoveryCause = findRecoveryCause();
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setUp(recoveryCause.isEmpty())
+                .setEpochMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
                 .setRecoveryCause(recoveryCause.orElse(""))
                 .setUsableBytes(directory.getUsableBytes())
                 .putAllCounters(router.getCounters());

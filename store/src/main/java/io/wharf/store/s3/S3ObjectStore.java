@@ -1,5 +1,6 @@
 package io.wharf.store.s3;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -13,9 +14,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.xml.stream.XMLStreamException;
 import org.slf4j.Logger;
@@ -27,6 +32,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -57,6 +63,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration LIST_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+    /** An absent key, whose response is read only for its Date header. */
+    private static final String CLOCK_KEY = "clock";
+
     private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
 
     private final S3Config config;
@@ -220,6 +229,29 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 key,
                 () -> client.deleteObject(
                         request -> request.bucket(config.bucket()).key(qualifyKey(key))));
+    }
+
+    /** The Date header is rounded down to a second. */
+    @Override
+    public List<ClockReading> readClocks() {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        SdkHttpResponse response = callStore(CLOCK_KEY, () -> {
+            try {
+                return downloadClient
+                        .getObjectAsBytes(createGetRequest(CLOCK_KEY).build())
+                        .response()
+                        .sdkHttpResponse();
+            } catch (NoSuchKeyException e) {
+                return e.awsErrorDetails().sdkHttpResponse();
+            }
+        });
+        long uncertaintyMicros =
+                TimeUnit.MICROSECONDS.convert(stopwatch.elapsed().plusSeconds(1));
+        return response.firstMatchingHeader("Date").stream()
+                .map(date -> ChronoUnit.MICROS.between(
+                        Instant.EPOCH, DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from)))
+                .map(epochMicros -> new ClockReading(epochMicros, epochMicros + uncertaintyMicros))
+                .toList();
     }
 
     @Override
