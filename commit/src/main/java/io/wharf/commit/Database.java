@@ -36,7 +36,7 @@ public final class Database {
         this.node = node;
         ManifestLog log = new ManifestLog(node.environment().store(), record.id());
         this.databasePrefix = log.getDatabasePrefix();
-        this.counters = new Counters(node.environment().store(), log.getCounterPrefix());
+        this.counters = new Counters(log);
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node);
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);

@@ -3,9 +3,14 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
-import io.wharf.cluster.harness.KnownIssue;
+import io.wharf.commit.Database;
+import io.wharf.maintenance.collection.GarbageCollector;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +42,6 @@ class StorageVerifierTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the problems after a counter was deleted")
     void reportsADeletedCounter() {
         CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
         assertThat(counters.database.takeCounterNumber(1)).isZero();
@@ -49,7 +53,6 @@ class StorageVerifierTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the problems after the oldest checkpoint was deleted")
     void reportsADeletedCheckpointAtTheFloor() {
         InProcessNode owner = startNode("ingest-0");
         CounterTable counters = owner.createCounters(DATABASE);
@@ -61,6 +64,34 @@ class StorageVerifierTest extends InProcessCluster {
         assertThat(verifyStorage().problems())
                 .as("the problems after the oldest checkpoint was deleted")
                 .isNotEmpty();
+    }
+
+    @Test
+    void aDeletedCounterContinuesAboveItsNumbers() {
+        CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
+        long maxNumber = LongStream.range(0, 5000)
+                .map(_ -> counters.database.takeCounterNumber(1))
+                .max()
+                .orElseThrow();
+        store.deleteObject(openLog(counters).getCounterPrefix() + 1);
+
+        Database atOtherNode = startNode("etl-0").openCounters(DATABASE).database;
+        assertThat(atOtherNode.readCounterLimit(1)).isGreaterThan(maxNumber);
+        assertThat(atOtherNode.takeCounterNumber(1)).isGreaterThan(maxNumber);
+        assertThat(verifyStorage().problems()).isEmpty();
+    }
+
+    @Test
+    void reportsADeletedCounterThatOnlyAnEarlierReleaseHasUsed() {
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable counters = owner.createCounters(DATABASE);
+        String key = openLog(counters).getCounterPrefix() + -7;
+        new JsonObjects(store).writeValue(key, Map.of("limit", 100_000, "reservationId", "earlier"));
+        new GarbageCollector(owner.service, Duration.ZERO).collectGarbage();
+        store.deleteObject(key);
+
+        assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
+        assertThat(counters.database.takeCounterNumber(-7)).isGreaterThanOrEqualTo(100_000);
     }
 
     private void awaitCheckpoint(CounterTable counters, long version) {

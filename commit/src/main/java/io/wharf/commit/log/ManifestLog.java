@@ -54,6 +54,10 @@ public final class ManifestLog {
         return databasePrefix + "counters/";
     }
 
+    public String getCounterBoundPrefix() {
+        return databasePrefix + "counter-bounds/";
+    }
+
     public String getDataPrefix() {
         return databasePrefix + "data/";
     }

@@ -37,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writes one backup. It only reads the cluster, and pins nothing: if the collector overtakes it, it continues from a newer
@@ -162,7 +163,8 @@ public final class BackupWriter {
                                 key, (_, file) -> storePrivateFile(key, Files.write(file, content.toByteArray())))));
         // The counters are read after the head, so that they exceed every value in it.
         objects.addAll(Transfers.runTransfers(
-                store.listAllObjects(log.getCounterPrefix()).stream()
+                Stream.of(log.getCounterPrefix(), log.getCounterBoundPrefix())
+                        .flatMap(prefix -> store.listAllObjects(prefix).stream())
                         .filter(object -> !object.key().endsWith("/"))
                         .toList(),
                 this::copyCounter));

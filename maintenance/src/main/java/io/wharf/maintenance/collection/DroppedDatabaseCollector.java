@@ -45,6 +45,7 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteObjects(deleter.listKeys(log.getDataPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCheckpointPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
+        deleter.deleteObjects(deleter.listKeys(log.getCounterBoundPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterPrefix()));
         deleter.deleteObjects(List.of(log.getTakeoverKey()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));

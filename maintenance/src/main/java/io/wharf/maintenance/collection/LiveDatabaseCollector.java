@@ -2,6 +2,7 @@ package io.wharf.maintenance.collection;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import io.wharf.commit.Counters;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
@@ -154,6 +155,9 @@ final class LiveDatabaseCollector implements Collector {
         }
         if (!hasUndecidedUploads && deadVersionsByKey.isEmpty() && root.floorVersion() >= horizonVersion) {
             nextRoundNanos = ticker.read() + SETTLED_INTERVAL.toNanos();
+        }
+        if (listsAll) {
+            new Counters(log).addMissingBounds();
         }
     }
 

@@ -6,6 +6,7 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.Topology;
+import io.wharf.commit.Counters;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.LogFollower;
@@ -27,7 +28,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,6 +71,12 @@ public final class StorageVerifier {
             ManifestLog log = new ManifestLog(store, database.id());
             for (String key : listJsonKeys(log)) {
                 checkReadable(() -> new JsonObjects(store).readValue(key, Object.class), problems);
+            }
+            for (long counterId : new Counters(log).listDeletedIds()) {
+                problems.add(prefix
+                        + "%s is missing; the next insert that uses the counter restores it from %s, which can be deleted if no table does"
+                                .formatted(
+                                        log.getCounterPrefix() + counterId, log.getCounterBoundPrefix() + counterId));
             }
             try {
                 Map<String, String> faultsByKey = new TreeMap<>();
@@ -118,7 +127,7 @@ public final class StorageVerifier {
 
     private List<String> listJsonKeys(ManifestLog log) {
         List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey()));
-        for (String prefix : List.of(log.getCounterPrefix(), log.getOutcomePrefix())) {
+        for (String prefix : List.of(log.getCounterPrefix(), log.getCounterBoundPrefix(), log.getOutcomePrefix())) {
             store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
         }
         // Some S3 tools create an empty object for each directory.
@@ -134,6 +143,7 @@ public final class StorageVerifier {
         LogRoot root = log.readRoot();
         List<ObjectReference> objects = new ArrayList<>(Checkpoints.listChunks(log, root));
         objects.addAll(head.state().listObjects());
+        checkNamedCheckpoints(log, root);
         objects.addAll(listFloorObjects(log));
         objects.addAll(listLoggedObjects(log, root.floorVersion(), head.getVersion()));
         for (String key : new HistoryReader(log, tableStorage)
@@ -145,6 +155,32 @@ public final class StorageVerifier {
         }
         return objects.stream()
                 .collect(Collectors.toMap(ObjectReference::getKey, object -> object, (first, second) -> first));
+    }
+
+    /** Throws XX001 if the checkpoint at the floor is missing, or one that the history retention will make the floor. */
+    private void checkNamedCheckpoints(ManifestLog log, LogRoot root) {
+        List<String> keys =
+                new HistoryReader(log, tableStorage).listCheckpointKeys(root.floorVersion(), root.checkpointVersion());
+        Set<Long> versions = new TreeSet<>();
+        // Only a release without commit times left a floor between checkpoints, and the next checkpoint is then its
+        // own.
+        if (root.floorVersion() > 0
+                && !keys.isEmpty()
+                && Checkpoints.findCommitTime(log, keys.getLast()).isPresent()) {
+            versions.add(root.floorVersion());
+        }
+        if (root.history() != null) {
+            root.history().samples().forEach(sample -> versions.add(sample.version()));
+        }
+        keys.forEach(key -> ManifestLog.findKeyVersion(key).ifPresent(versions::remove));
+        for (long version : versions) {
+            if (!log.readRoot().mayHaveTrimmed(version + 1)) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "the checkpoint %s%s-* is missing, so the versions from %d up to the next checkpoint may be unreadable"
+                                .formatted(log.getCheckpointPrefix(), ManifestLog.formatVersion(version), version));
+            }
+        }
     }
 
     /** With the objects that later entries add, the files at the floor are those of every past version. */
