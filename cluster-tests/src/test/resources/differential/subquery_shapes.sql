@@ -102,4 +102,4 @@ SELECT lag(NULL, 1, 5) OVER () FROM a;
 SELECT var_pop(x::float8)::text FROM (VALUES (100000003), (100000004), (100000006), (100000007)) v (x);
 SELECT covar_pop(x, y)::text, covar_samp(x, y)::text FROM (VALUES (10, NULL), (10, 11), (20, 22), (25, NULL), (30, 35)) v (x, y);
 -- The last digit of this covariance depends on the order of the additions.
-SELECT round(covar_pop(x, y)::numeric, 12)::text, round(covar_samp(x, y)::numeric, 12)::text FROM (VALUES (10, 10), (10, 11), (20, 22), (25, NULL), (30, 35), (2, 6)) v (x, y);
+SELECT covar_pop(x, y)::text, covar_samp(x, y)::text FROM (VALUES (10, 10), (10, 11), (20, 22), (25, NULL), (30, 35), (2, 6)) v (x, y);

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import org.slf4j.Logger;
@@ -26,8 +25,8 @@ final class RecordingClient implements AutoCloseable {
     /** Above the longest pause plus the time that a node takes to resolve an unknown outcome. */
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(60);
 
-    /** So many requests of a session name even their plain statements, which pgjdbc closes only after a garbage collection. */
-    private static final int NAMED_REQUEST_COUNT = 500;
+    /** pgjdbc names even plain statements, and closes them only after a garbage collection, so they would reach the session's limit. */
+    private static final int REQUESTS_PER_DEALLOCATION = 500;
 
     private static final Set<String> EXPECTED_STATES = Set.of("40001", "23505", "72000", "53100");
 
@@ -138,7 +137,7 @@ final class RecordingClient implements AutoCloseable {
             sessionStartTime = Clock.getNanos();
             lastOwnWrite = null;
             strong = false;
-            connection = run.target().connectToNextNode(group, history.database);
+            connection = run.target().connect(group, history.database);
             connection.setNetworkTimeout(Runnable::run, (int) REPLY_TIMEOUT.toMillis());
             requestCount = 0;
             if (random.nextInt(4) == 0) {
@@ -146,8 +145,8 @@ final class RecordingClient implements AutoCloseable {
                 strong = true;
             }
         }
-        if (++requestCount == NAMED_REQUEST_COUNT) {
-            connection.unwrap(PGConnection.class).setPrepareThreshold(2);
+        if (++requestCount % REQUESTS_PER_DEALLOCATION == 0) {
+            executeSql(connection, "DEALLOCATE ALL");
         }
         return connection;
     }
@@ -156,6 +155,7 @@ final class RecordingClient implements AutoCloseable {
     private void handleFailure(String request, SQLException exception) {
         if (!Client.isRefusal(exception)
                 && !Client.isOutcomeUnknown(exception)
+                && !Client.isConnectFailure(exception)
                 && !EXPECTED_STATES.contains(String.valueOf(exception.getSQLState()))) {
             run.findings().reportFailure(request + " " + exception.getSQLState(), describeFailure(exception));
         }

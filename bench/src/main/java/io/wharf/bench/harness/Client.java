@@ -63,10 +63,17 @@ public final class Client implements AutoCloseable {
         return REFUSAL_STATES.contains(String.valueOf(exception.getSQLState()));
     }
 
+    /** Returns whether no session could be opened, so that the request was never sent. */
+    public static boolean isConnectFailure(SQLException exception) {
+        return "08001".equals(exception.getSQLState());
+    }
+
     /** Returns whether a write that failed with {@code exception} may nevertheless have committed. */
     public static boolean isOutcomeUnknown(SQLException exception) {
         String state = String.valueOf(exception.getSQLState());
-        return state.equals("40003") || state.equals("57P01") || state.startsWith("08");
+        return state.equals("40003")
+                || state.equals("57P01")
+                || (state.startsWith("08") && !isConnectFailure(exception));
     }
 
     public static PreparedStatement prepareStatement(Connection connection, String sql, List<?> parameters)

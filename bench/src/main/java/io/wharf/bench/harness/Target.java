@@ -9,8 +9,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -80,27 +78,13 @@ public final class Target {
                 .toList();
     }
 
-    /** Connects to the group's nodes in turn, and skips those that cannot be reached. */
-    public Connection connect(Group group, String database) throws SQLException {
-        return connectToAddress(String.join(",", rotateAddresses(group)), database);
-    }
-
     /** Connects to the group's nodes in turn, and fails if that node refuses the session. */
-    public Connection connectToNextNode(Group group, String database) throws SQLException {
-        return connectToAddress(rotateAddresses(group).getFirst(), database);
-    }
-
-    private List<String> rotateAddresses(Group group) throws SQLException {
+    public Connection connect(Group group, String database) throws SQLException {
         List<String> groupAddresses = addresses.getOrDefault(group, List.of());
         if (groupAddresses.isEmpty()) {
             throw new SQLException("the cluster has no node in the group " + group.getName());
         }
-        List<String> rotated = new ArrayList<>(groupAddresses);
-        Collections.rotate(rotated, -connectionCount.getAndIncrement());
-        return rotated;
-    }
-
-    private Connection connectToAddress(String address, String database) throws SQLException {
+        String address = groupAddresses.get(Math.floorMod(connectionCount.getAndIncrement(), groupAddresses.size()));
         connectPermits.acquireUninterruptibly();
         try {
             return DriverManager.getConnection("jdbc:postgresql://" + address + "/" + database, properties);

@@ -125,6 +125,17 @@ class SummaryCacheTest {
     }
 
     @Test
+    void readsAtMost30RowsForEachSmallStepOnAverage() {
+        fixture.repeatQuery(formatQuery(TOTALS, 1000));
+        int stepCount = 50;
+        long rowCount = 0;
+        for (int step = 1; step <= stepCount; step++) {
+            rowCount += fixture.checkQuery(formatQuery(TOTALS, 1000 + 10 * step));
+        }
+        assertThat(rowCount).isBetween((long) stepCount, 30L * stepCount);
+    }
+
+    @Test
     void preparesBulkWritesAndFollowsIdleTables() {
         fixture.repeatQuery(formatQuery(TOTALS, 1000));
         database.insertFacts(70_000);
