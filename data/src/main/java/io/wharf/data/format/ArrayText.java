@@ -34,7 +34,7 @@ final class ArrayText {
             } while (parser.consumeCharacter(','));
             parser.expectCharacter('}');
         }
-        if (!text.substring(parser.index).isBlank()) {
+        if (!TextFormat.WHITE_SPACE.matchesAllOf(text.substring(parser.index))) {
             throw parser.createSyntaxError();
         }
         return elements;
@@ -75,7 +75,7 @@ final class ArrayText {
                 next = peekCharacter()) {
             escaped |= next == '\\';
             index += next == '\\' ? 2 : 1;
-            if (quoted || !Character.isWhitespace(next)) {
+            if (quoted || !TextFormat.WHITE_SPACE.matches(next)) {
                 significantEnd = index;
             }
         }
@@ -109,7 +109,7 @@ final class ArrayText {
 
     /** Skips white space, and then {@code expected} if it comes next. */
     private boolean consumeCharacter(char expected) {
-        while (Character.isWhitespace(peekCharacter())) {
+        while (TextFormat.WHITE_SPACE.matches(peekCharacter())) {
             index++;
         }
         boolean found = peekCharacter() == expected;

@@ -28,7 +28,7 @@ final class NumberText {
     private NumberText() {}
 
     static boolean parseBoolean(String text) {
-        String word = text.trim().toLowerCase(Locale.ROOT);
+        String word = TextFormat.WHITE_SPACE.trimFrom(text).toLowerCase(Locale.ROOT);
         if (!word.isEmpty()) {
             if ("true".startsWith(word) || "yes".startsWith(word) || word.equals("on") || word.equals("1")) {
                 return true;
@@ -45,7 +45,7 @@ final class NumberText {
     }
 
     static long parseInteger(String text, TypeKind kind) {
-        BigInteger value = findInteger(text.trim());
+        BigInteger value = findInteger(TextFormat.WHITE_SPACE.trimFrom(text));
         if (value == null) {
             throw TextFormat.createSyntaxError(kind, text);
         }
@@ -61,7 +61,7 @@ final class NumberText {
     }
 
     static BigDecimal parseNumeric(String text) {
-        String trimmed = text.trim();
+        String trimmed = TextFormat.WHITE_SPACE.trimFrom(text);
         if (!DECIMAL.matcher(trimmed).matches()) {
             BigInteger integer = findInteger(trimmed);
             if (integer != null) {
@@ -88,7 +88,7 @@ final class NumberText {
     }
 
     static double parseFloat(String text, TypeKind kind) {
-        String trimmed = text.trim();
+        String trimmed = TextFormat.WHITE_SPACE.trimFrom(text);
         Matcher decimal = DECIMAL.matcher(trimmed);
         if (!decimal.matches() || trimmed.indexOf('_') >= 0) {
             Matcher nonFinite = NON_FINITE.matcher(trimmed);

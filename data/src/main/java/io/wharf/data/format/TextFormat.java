@@ -1,5 +1,6 @@
 package io.wharf.data.format;
 
+import com.google.common.base.CharMatcher;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text format of non-null values. Parsing enforces the type's modifiers as an assignment does. */
 public final class TextFormat {
+    /** PostgreSQL's input functions skip only these characters. Java's {@code trim} and {@code isWhitespace} accept more. */
+    static final CharMatcher WHITE_SPACE = CharMatcher.is(' ').or(CharMatcher.inRange('\t', '\r'));
+
     private TextFormat() {}
 
     public static Object parseValue(String text, SqlType type, ZoneId timeZone) {

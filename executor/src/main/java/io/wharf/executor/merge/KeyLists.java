@@ -86,7 +86,7 @@ final class KeyLists {
     private static SqlType widenType(SqlType type) {
         return switch (type.kind()) {
             case SMALLINT, INTEGER -> SqlType.BIGINT;
-            case VARCHAR -> SqlType.TEXT;
+            case VARCHAR, CHAR, NAME -> SqlType.TEXT;
             case ARRAY -> type;
             default -> SqlType.of(type.kind());
         };

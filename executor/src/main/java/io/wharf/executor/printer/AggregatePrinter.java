@@ -252,13 +252,8 @@ final class AggregatePrinter {
         if (bound.offset() == null) {
             return printKeywords(bound.kind());
         }
-        boolean dependsOnTimeZone = !expressions.isUtc()
-                && call.frame().unit() == WindowCall.FrameUnit.RANGE
-                && call.orderBy().getFirst().symbol().type().kind() == TypeKind.TIMESTAMPTZ
-                && !(bound.offset() instanceof Expression.Constant(var _, Interval(var months, var days, var _))
-                        && months == 0
-                        && days == 0);
-        Expression offset = dependsOnTimeZone
+        Expression offset = call.frame().unit() == WindowCall.FrameUnit.RANGE
+                        && !isMonotonic(call.orderBy().getFirst(), bound.offset())
                 ? createCalendarOffset(call, bound.kind(), bound.offset(), limitAliases)
                 : ComparisonPrinter.narrowNumeric(bound.offset());
         String sql = printRangeValue(offset);
@@ -268,8 +263,16 @@ final class AggregatePrinter {
                 + " " + printKeywords(bound.kind());
     }
 
+    private boolean isMonotonic(SortKey key, Expression offset) {
+        TypeKind kind = key.symbol().type().kind();
+        return (kind != TypeKind.TIMESTAMP && kind != TypeKind.TIMESTAMPTZ)
+                || (offset instanceof Expression.Constant(var _, Interval(var months, var days, var _))
+                        && months == 0
+                        && (days == 0 || kind == TypeKind.TIMESTAMP || expressions.isUtc()));
+    }
+
     /**
-     * Near a time zone transition, the sort key shifted by {@code offset} is not monotonic. PostgreSQL's frame bounds
+     * Near a time zone transition or the end of a month, the sort key shifted by {@code offset} is not monotonic. PostgreSQL's frame bounds
      * are, so the limit is the running maximum of the shifted key, or its running minimum in descending order.
      */
     private Expression createCalendarOffset(
@@ -279,7 +282,8 @@ final class AggregatePrinter {
                 + expressions.printExpression(Lowering.lowerCalendarLimit(key, kind, offset)) + ") OVER ("
                 + printPartitionAndOrder(call) + "ROWS UNBOUNDED PRECEDING)";
         String alias = limitAliases.computeIfAbsent(limitSql, _ -> "frame_limit_" + limitAliases.size());
-        Expression limit = expressions.wrapFragment(alias, SqlType.TIMESTAMPTZ);
+        Expression limit =
+                expressions.wrapFragment(alias, SqlType.of(key.symbol().type().kind()));
         return new Expression.Coalesce(
                 SqlType.INTERVAL, List.of(Lowering.lowerCalendarOffset(key, kind, limit), offset));
     }

@@ -1,9 +1,12 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Maps;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -11,6 +14,7 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Aggregation {
     static final String ARGUMENT_CLAUSE = "the arguments of an aggregate function";
     static final String GROUPING = "grouping";
+
+    /** The form of a node that only the lowering of another construct has created. A key of a grouping set never matches it. */
+    static final String IMPLIED_FORM = "implied";
 
     record Call(
             AggregateFunction function,
@@ -53,6 +60,7 @@ final class Aggregation {
     private final Namespace namespace;
     private final Set<Symbol> rowSymbols;
     private final Map<Call, Symbol> calls = new LinkedHashMap<>();
+    private final Map<Symbol, Call> orderedSetCalls = new HashMap<>();
     private final Map<Expression, Symbol> keys = new LinkedHashMap<>();
     private final List<Symbol> dependentKeys = new ArrayList<>();
     private List<List<Expression>> groupingSets = List.of(List.of());
@@ -67,8 +75,13 @@ final class Aggregation {
         if (definesAny(call.getReferencedSymbols())) {
             throw new WharfException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
         }
-        return new Expression.Column(calls.computeIfAbsent(
-                call, _ -> context.createDerivedSymbol(call.function().resultType(), call.arguments())));
+        Symbol symbol = calls.computeIfAbsent(
+                call, _ -> context.createDerivedSymbol(call.function().resultType(), call.arguments()));
+        if (FunctionCatalog.isOrderedSetAggregate(call.function().name())
+                && call.arguments().size() > call.orderBy().size()) {
+            orderedSetCalls.put(symbol, call);
+        }
+        return new Expression.Column(symbol);
     }
 
     boolean hasCalls() {
@@ -92,11 +105,15 @@ final class Aggregation {
     /** Returns {@code expression}, which was bound over the input rows, as an expression over the groups. */
     Expression rewriteOverGroups(Expression expression) {
         Symbol key = keys.get(expression);
-        if (key != null) {
+        if (key != null && (groupingSets.size() == 1 || !context.isWrittenAs(expression, IMPLIED_FORM))) {
             return new Expression.Column(key);
         }
         if (expression instanceof Expression.Column column) {
             checkGrouped(column.symbol(), context.findOffset(column), false);
+            Call call = orderedSetCalls.get(column.symbol());
+            if (call != null) {
+                return rewriteDirectArgument(call, column);
+            }
         }
         Plan subquery = Expressions.getSubquery(expression);
         if (subquery != null) {
@@ -105,6 +122,55 @@ final class Aggregation {
         // A constant operand stays a constant even if it is also a key, which a grouping set may make NULL.
         return Expressions.mapOperands(
                 expression, operand -> operand instanceof Expression.Constant ? operand : rewriteOverGroups(operand));
+    }
+
+    /** The direct argument is evaluated on the input rows, so each grouping set that makes one of its keys NULL needs its own call. */
+    private Expression rewriteDirectArgument(Call call, Expression result) {
+        Expression argument = call.arguments().getFirst();
+        if (argument instanceof Expression.Constant) {
+            return result;
+        }
+
+        Set<Symbol> usedSymbols = Expressions.getReferencedSymbols(rewriteOverGroups(argument));
+        Map<Expression, Symbol> usedKeys = Maps.filterValues(keys, usedSymbols::contains);
+        List<Expression.When> whens = groupingSets.stream()
+                .map(set -> Maps.filterKeys(usedKeys, key -> !set.contains(key)))
+                .filter(nullKeys -> !nullKeys.isEmpty())
+                .distinct()
+                .map(nullKeys -> new Expression.When(
+                        Expressions.combineConjuncts(usedKeys.keySet().stream()
+                                .map(key -> testGrouping(key, nullKeys.containsKey(key)))
+                                .toList()),
+                        addCall(new Call(
+                                call.function(),
+                                List.of(
+                                        replaceWithNull(argument, nullKeys),
+                                        call.arguments().getLast()),
+                                call.distinct(),
+                                call.filter(),
+                                call.orderBy()))))
+                .toList();
+        return whens.isEmpty() ? result : new Expression.Case(result.type(), whens, result);
+    }
+
+    private Expression testGrouping(Expression key, boolean isAbsent) {
+        Call call = new Call(
+                FunctionCatalog.resolveAggregate(GROUPING, List.of(key.type())), List.of(key), false, null, List.of());
+        return new Expression.Comparison(
+                ComparisonOperator.EQUAL, addCall(call), new Expression.Constant(SqlType.INTEGER, isAbsent ? 1L : 0L));
+    }
+
+    private Expression replaceWithNull(Expression expression, Map<Expression, Symbol> nullKeys) {
+        Plan subquery = Expressions.getSubquery(expression);
+        if (subquery != null && !Collections.disjoint(Plans.getFreeSymbols(subquery), nullKeys.values())) {
+            throw WharfException.createUnsupported(
+                    "in the fraction of a percentile, a subquery on a key that a grouping set omits");
+        }
+        return nullKeys.containsKey(expression)
+                ? Coercions.createNull(expression.type())
+                : keys.containsKey(expression)
+                        ? expression
+                        : Expressions.mapOperands(expression, operand -> replaceWithNull(operand, nullKeys));
     }
 
     private void checkGrouped(Symbol symbol, int offset, boolean inSubquery) {

@@ -104,7 +104,13 @@ final class Windows {
                         bindBound(frame.end(), frame.unit(), orderBy, binder),
                         frame.exclusion());
         return new Expression.Column(calls.computeIfAbsent(
-                new Call(function, arguments, filter, partitionBy, orderBy, boundFrame),
+                new Call(
+                        function,
+                        arguments,
+                        filter,
+                        partitionBy,
+                        RangeOffsets.widenSortKey(orderBy, boundFrame),
+                        boundFrame),
                 _ -> context.createDerivedSymbol(function.resultType(), arguments)));
     }
 
@@ -157,7 +163,7 @@ final class Windows {
             throw WharfException.createUnsupported(
                     "RANGE with an offset of type " + distance.type() + " for a column of type " + keyType);
         }
-        return coerced;
+        return RangeOffsets.normalizeOffset(coerced, keyType);
     }
 
     boolean isReferencedBy(Expression expression) {

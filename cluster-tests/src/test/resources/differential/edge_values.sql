@@ -1,0 +1,47 @@
+CREATE TABLE sales AS SELECT i AS id, (i * 0.01)::numeric(10,2) AS amount, nullif(i % 3, 2) AS kind, i % 2 AS parity, to_jsonb(i) AS document, time '00:00' + i * interval '2 h' AS opened FROM generate_series(1, 11) i;
+CREATE TABLE events AS SELECT generate_series(timestamp '2024-01-27', '2024-04-02', '7 h') AS created;
+INSERT INTO events VALUES (NULL);
+-- A RANGE offset keeps all of its digits.
+SELECT id, count(*) OVER (ORDER BY sum(amount) RANGE 0.015 PRECEDING) FROM sales GROUP BY id;
+SELECT id, count(*) OVER (ORDER BY amount::numeric(38,2) DESC RANGE BETWEEN '0.014' FOLLOWING AND 0.036 FOLLOWING) FROM sales;
+SELECT id, count(*) OVER (ORDER BY amount::numeric(30,2) RANGE 0.05 / 3 PRECEDING) FROM sales;
+SELECT id, count(*) OVER (ORDER BY amount RANGE 0.05 / 3 PRECEDING) FROM sales;
+SELECT id, count(*) OVER (ORDER BY amount::numeric(37,2) + 100000000000000000000000 RANGE '0.02' PRECEDING) FROM sales;
+-- Adding months is not monotonic at the end of a month.
+SELECT created, count(*) OVER (ORDER BY created RANGE '1 month' PRECEDING) FROM events;
+SELECT created, count(*) OVER (ORDER BY created DESC RANGE BETWEEN '1 month' PRECEDING AND '1 month 1 hour' FOLLOWING) FROM events;
+SELECT created, count(*) OVER (ORDER BY created::timestamptz NULLS FIRST RANGE BETWEEN '1 month' PRECEDING AND interval '1 month' * 1 FOLLOWING) FROM events;
+SELECT created, count(*) OVER (ORDER BY created::date RANGE '1 month' PRECEDING) FROM events;
+-- An offset on a time ignores months and days.
+SELECT id, count(*) OVER (ORDER BY opened RANGE '1 day' PRECEDING) FROM sales;
+SELECT id, count(*) OVER (ORDER BY opened RANGE BETWEEN '-1 day 2 hours' PRECEDING AND interval '1 month 2 hours' * 2 FOLLOWING) FROM sales;
+SELECT id, count(*) OVER (ORDER BY opened RANGE BETWEEN '30 hours' PRECEDING AND '23 hours' FOLLOWING) FROM sales;
+SELECT id, count(*) OVER (ORDER BY opened RANGE '1 day -2 hours' PRECEDING) FROM sales;
+SELECT count(*) OVER (ORDER BY created RANGE '-1 hour' PRECEDING) FROM events;
+-- A grouping key is matched only where it was written.
+SELECT kind IS NOT NULL, NOT (kind IS NULL), count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind IS NULL));
+SELECT (kind, parity) IS NULL, count(*) FROM sales GROUP BY GROUPING SETS ((kind, parity), (kind IS NULL));
+SELECT kind NOT IN (1, 5), count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind IN (1, 5)));
+SELECT CASE kind WHEN 1 THEN 'one' END, nullif(kind, 1), CASE WHEN kind = 1 THEN 'one' END, count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind = 1));
+-- The direct argument of a percentile is evaluated for each group.
+SELECT kind, percentile_disc(kind / 2.0) WITHIN GROUP (ORDER BY id) FROM sales GROUP BY ROLLUP (kind);
+SELECT kind, parity, percentile_cont((coalesce(kind, 2) + coalesce(parity, 2)) / 4.0) WITHIN GROUP (ORDER BY kind) FROM sales GROUP BY CUBE (kind, parity);
+SELECT percentile_disc(kind / 2.0) WITHIN GROUP (ORDER BY id) FROM sales;
+SELECT greatest(document, '5') FROM sales; -- refused
+SELECT least(ARRAY[document], ARRAY['5'::jsonb]) FROM sales; -- refused
+SELECT greatest(document::json, '5') FROM sales;
+-- A listed key keeps its trailing spaces.
+CREATE TABLE codes (code char(4) PRIMARY KEY, uses int);
+INSERT INTO codes VALUES ('a', 0), ('b', 0), ('c', 0);
+DELETE FROM codes WHERE code = 'a '::text OR code = 'b'::text;
+UPDATE codes SET uses = uses + 1 WHERE code = 'a '::text;
+UPDATE codes SET uses = uses + 10 WHERE code = ANY (ARRAY['a ', 'c']::text[]);
+UPDATE codes SET uses = uses + 100 WHERE code IN ('a ', 'x');
+UPDATE codes SET uses = uses + 1000 WHERE code = 'a ' OR code = 'c '::varchar;
+SELECT * FROM codes;
+-- Only ASCII white space surrounds an array element or a number.
+SELECT ('{' || chr(12288) || 'a,b' || chr(8195) || ',' || chr(31) || ', c ,' || chr(12288) || 'NULL}')::text[];
+SELECT ('{a}' || chr(12288))::text[];
+SELECT (chr(1) || '1')::int;
+SELECT ('1.5' || chr(31))::numeric;
+SELECT (chr(11) || 'true' || chr(12))::boolean;
