@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.ManifestLog;
@@ -72,6 +73,7 @@ public final class Database {
     public PinnedSnapshot acquireSnapshot(long minVersion, boolean confirmHead) {
         node.membership().checkNotReplaced();
         Replica replica = openReplica();
+node.replicas().republishPinsAfterRejoin();
         if (confirmHead) {
             replica.confirmHead();
         } else {
@@ -120,8 +122,17 @@ public final class Database {
      */
     @CanIgnoreReturnValue
     public long commitTransaction(Workspace workspace, Rebaser rebaser) {
-        try {
-            return createCommitter().commitWorkspace(workspace, rebaser);
+        return runClientCommit(() -> createCommitter().commitWorkspace(workspace, rebaser));
+    }
+
+    /** Like {@link #commitMaintenance}, for a client's statement. */
+    public long commitRewrite(TransactionChanges changes) {
+        return runClientCommit(() -> commitMaintenance(changes));
+    }
+
+    /** A client's refused write lets this node take the database from an owner that is unreachable and idle. */
+    private long runClientCommit(LongSupplier commit) {
+        try { return commit.getAsLong();
         } catch (WharfException e) {
             if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
                 node.membership().recordRefusedWrite(record.id());

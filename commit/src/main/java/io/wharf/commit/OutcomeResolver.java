@@ -95,15 +95,14 @@ final class OutcomeResolver {
         }
     }
 
-    /** Asks a watcher of the owner, which may reach the owner although this node does not. */
+    /** Asks the watchers of the owner in turn, which may reach the owner although this node does not. */
     Optional<Resolution> resolveThroughWatcher(String databaseId, TransactionId id) {
         Topology topology = node.membership().getTopology();
         return Optional.ofNullable(topology.databases().get(databaseId))
                 .flatMap(database -> topology.findHolder(database.lease()))
                 .flatMap(owner -> topology.getWatchers(owner).stream()
                         .filter(peer -> !peer.equals(node.membership().getNode()))
-                        .findFirst())
-                .flatMap(peer -> fetchResolution(peer, databaseId, id));
+ .flatMap(peer -> fetchResolution(peer, databaseId, id).stream()).findFirst());
     }
 
     private Optional<Resolution> resolveFromLog(Replica replica, TransactionId id) {

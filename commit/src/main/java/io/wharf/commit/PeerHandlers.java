@@ -1,5 +1,7 @@
 package io.wharf.commit;
 
+import java.util.Objects;
+import io.wharf.catalog.NodeRecord;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.Messages;
@@ -47,7 +49,8 @@ final class PeerHandlers {
         server.registerHandler(
                 PeerMethod.PROBE_NODE.getId(),
                 (connection, request) -> failureDetector.probeNode(request.toStringUtf8()));
-        server.registerHandler(PeerMethod.REFRESH_TOPOLOGY.getId(), (connection, request) -> {
+        server.registerHandler(PeerMethod.PING_CALLER.getId(), createBlockingHandler(nodeId -> pingCaller(nodeId, node), executor));
+server.registerHandler(PeerMethod.REFRESH_TOPOLOGY.getId(), (connection, request) -> {
             node.membership().requestRefresh(Duration.ZERO);
             return EMPTY_RESPONSE;
         });
@@ -92,6 +95,11 @@ final class PeerHandlers {
                 PeerMethod.CONFIRM_HEAD.getId(),
                 (connection, request) ->
                         node.relay().confirmHead(request.toStringUtf8()).thenApply(OwnerResponse::toByteString));
+    }
+
+    private static void pingCaller(String nodeId, NodeServices node) {
+        NodeRecord caller = Objects.requireNonNull(node.membership().refreshTopology(Duration.ZERO).nodes().get(nodeId));
+        node.peers().callPeer(caller, PeerMethod.PING, ByteString.EMPTY, node.getOptions().responseTimeout()).join();
     }
 
     /** Runs {@code action} on the request's text, and answers when it has returned. */

@@ -1,5 +1,6 @@
 package io.wharf.cluster.inprocess;
 
+import io.wharf.catalog.NodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -153,7 +154,7 @@ class FailureDetectionTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "epoch during the partition")
+    
     void twoHalvesOfAClusterDoNotAlternateAsOwners() {
         setOptions(AUTOMATIC_FAILOVER);
         startNode("ingest-0").createCounters(DATABASE);
@@ -171,13 +172,29 @@ class FailureDetectionTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "has replaced this one")
+    
     void aReplacedProcessServesAgainAfterItsSuccessorHasStopped() {
         CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
         startNode("ingest-0").stopNode();
-        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+        waitUntil(() -> catalog.readTopology().getUpNodes().size() == 1);
 
-        assertThat(counters.readCounters()).isEmpty();
+        waitUntilAsserted(() -> assertThat(counters.readCounters()).isEmpty());
+        waitUntilAsserted(() -> counters.putCounter(1, 1));
+    }
+
+    @Test
+    void aReplacedProcessServesAgainOnlyAfterItsSuccessorHasDied() {
+        setOptions(createOptions(Duration.ofSeconds(2), Duration.ZERO, Duration.ofSeconds(1), TIMEOUT));
+        CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
+        InProcessNode successor = startNode("ingest-0");
+        NodeRecord registration = successor.service.getNode();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
+        assertThat(catalog.readTopology().getUpNodes()).containsExactly(registration);
+
+        successor.killNode();
+
+        waitUntilAsserted(() -> counters.putCounter(1, 1));
+        assertThat(catalog.findPins("ingest-0").orElseThrow().incarnation()).isGreaterThan(registration.incarnation());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.wharf.cluster.inprocess;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -62,6 +63,21 @@ class OutcomeLookupTest extends InProcessCluster {
         network.restoreLinks();
 
         waitUntil(() -> atOwner.database.findOutcome(transactionId) == TransactionOutcome.NOT_COMMITTED);
+    }
+
+    @Test
+    void storesTheOutcomeThroughTheOnlyReachableWatcher() {
+        List.of("ingest-1", "dev-0").forEach(this::startNode);
+        network.cutLink("etl-0", "ingest-1");
+        waitUntil(() -> writer.service.getTopology().getUpNodes().size() == 4);
+        network.injectOnce("etl-0", _ -> {
+            network.cutLink("etl-0", "ingest-0");
+            return FaultyNetwork.createLostConnection();
+        });
+
+        var _ = failWithUnknownOutcome();
+
+        waitUntil(() -> listKeys(openLog(atOwner).getOutcomePrefix()).size() == 1);
     }
 
     @Test

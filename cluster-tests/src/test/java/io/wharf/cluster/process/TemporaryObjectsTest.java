@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TemporaryObjectsTest {
     @Test
-    @KnownIssue(failurePattern = "cannot drop")
+    
     void theObjectsOfANodeThatStaysDownAreDropped(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "etl");
                 var crashed = cluster.openConnection("etl-0")) {

@@ -1,5 +1,10 @@
 package io.wharf.commit.node;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import java.util.Set;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -31,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Watches the few nodes for which this node is a ranked watcher, and evicts one that refuses connections, has stopped
+ * Watches the few nodes for which this node is a ranked watcher, and the owners at which its writes fail. It evicts one that refuses connections, has stopped
  * renewing, writes far slower than this node, or is unreachable from both this node and a witness. All times are on
  * this node's clock. A wrong eviction costs a takeover, never a commit.
  */
@@ -99,6 +104,14 @@ public final class FailureDetector {
             reachedAtNanos = nowNanos;
             notRefusedAtNanos = nowNanos;
         }
+
+        /** Forgets what this node may have observed through a fault of its own. */
+        void clearEvidence() {
+            unchangedNanos = 0;
+            slowReportCount = 0;
+            wasReached = false;
+            confirmedUnreachable = false;
+        }
     }
 
     private final Catalog catalog;
@@ -108,10 +121,13 @@ public final class FailureDetector {
     private final Ticker ticker;
     private final ClusterClock clock;
     private final Executor executor;
+private final PartitionGuard partitionGuard;
     private final Map<NodeRecord, Watch> watches = new HashMap<>();
     private Map<NodeRecord, Integer> ranks = Map.of();
-    private long rankedRevision;
+    private Set<NodeRecord> pingedNodes = Set.of();
+private long rankedRevision;
     private long watcherIncarnation;
+private long registeredAtNanos;
     private long watchAllUntilNanos;
 
     public FailureDetector(
@@ -124,6 +140,7 @@ public final class FailureDetector {
         this.ticker = environment.ticker();
         this.clock = environment.clock();
         this.watchAllUntilNanos = ticker.read();
+this.partitionGuard = new PartitionGuard(membership.getTopology(), environment);
     }
 
     /** Serves {@link PeerMethod#PROBE_NODE}. */
@@ -140,7 +157,8 @@ public final class FailureDetector {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
         if (!topology.isUp(self) || self.incarnation() != watcherIncarnation) {
-            watches.clear();
+            watches.values().forEach(Watch::clearEvidence);
+registeredAtNanos = ticker.read();
             watcherIncarnation = self.incarnation();
         }
         if (!topology.isUp(self)) {
@@ -149,18 +167,36 @@ public final class FailureDetector {
         if (topology.revision() != rankedRevision) {
             rankedRevision = topology.revision();
             ranks = topology.rankWatchedNodes(self);
+partitionGuard.recordTopology(topology);
         }
+        List<DatabaseRecord> refusedDatabases = membership.listRefusedDatabaseIds(options.failureTimeout().multipliedBy(3)).stream()
+            .flatMap(databaseId -> Stream.ofNullable(topology.databases().get(databaseId))).toList();
+        Set<NodeRecord> refusingOwners = refusedDatabases.stream()
+            .flatMap(database -> topology.findHolder(database.lease()).stream())
+            .filter(owner -> !owner.equals(self))
+            .collect(ImmutableSet.toImmutableSet());
+        Set<NodeRecord> previouslyPingedNodes = pingedNodes;
+        pingedNodes = Sets.union(ranks.keySet(), refusingOwners).immutableCopy();
         List<NodeRecord> nodes = listWatchedNodes(topology, self);
         watches.keySet().retainAll(new HashSet<>(nodes));
         nodes.forEach(node -> watches.computeIfAbsent(node, _ -> new Watch(ticker.read())));
-        ranks.keySet().forEach(node -> sendPing(node, getWatch(node)));
+        Sets.difference(pingedNodes, previouslyPingedNodes).forEach(node -> getWatch(node).reachedAtNanos = ticker.read());
+        pingedNodes.forEach(node -> sendPing(node, getWatch(node)));
         readHeartbeats(nodes);
         Map<NodeRecord, Failure> failures = new LinkedHashMap<>();
         nodes.forEach(node -> findFailure(node).ifPresent(failure -> failures.put(node, failure)));
+        boolean reachesMajority = !failures.isEmpty() && partitionGuard.reachesMajority(self);
+        BiPredicate<NodeRecord, Topology> keepsLeases = (node, current) -> failures.get(node) == Failure.UNREACHABLE_FROM_PEERS
+                && partitionGuard.hasGainedLease(node, current)
+                && !(reachesMajority && refusingOwners.contains(node));
+        if (refusingOwners.stream().anyMatch(owner -> keepsLeases.test(owner, topology))) {
+            pingOtherNodes(topology, self);
+        }
+        failures.keySet().removeIf(node -> keepsLeases.test(node, topology));
         if (failures.isEmpty()) {
-            takeIdleLeases(topology, self);
+            takeIdleLeases(refusedDatabases, topology, self);
         } else {
-            evictNodes(failures, self);
+            evictNodes(failures, keepsLeases, self);
         }
     }
 
@@ -178,18 +214,27 @@ public final class FailureDetector {
                 ? topology.getUpNodes().stream()
                         .filter(node -> !node.equals(self))
                         .toList()
-                : List.copyOf(ranks.keySet());
+                : List.copyOf(pingedNodes);
     }
 
     private Watch getWatch(NodeRecord node) {
         return Objects.requireNonNull(watches.get(node));
     }
 
-    private void evictNodes(Map<NodeRecord, Failure> failures, NodeRecord self) {
+    /** The responses show whether this node reaches a majority. */
+    private void pingOtherNodes(Topology topology, NodeRecord self) {
+        for (NodeRecord node : topology.getUpNodes()) {
+            if (!node.equals(self) && !pingedNodes.contains(node)) {
+                var _ = pingNode(node, options.failureTimeout());
+            }
+        }
+    }
+
+    private void evictNodes(Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
         failures.forEach((node, failure) -> LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description));
         membership.updateTopology(current -> {
             Topology updated = current;
-            for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) {
+            for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) { if (keepsLeases.test(entry.getKey(), current)) { continue; }
                 updated = entry.getValue() == Failure.CONNECTION_REFUSED
                         ? updated.evictCrashedNode(entry.getKey(), self)
                         : updated.evictNode(entry.getKey(), self);
@@ -200,24 +245,20 @@ public final class FailureDetector {
     }
 
     /**
-     * Without a witness, nothing shows which side of a partition the clients reach, except their writes. So this node takes a database
+     * Without a majority, nothing shows which side of a partition the clients reach, except their writes. So this node takes a database
      * whose writes fail here, if its unreachable owner commits none either.
      */
-    private void takeIdleLeases(Topology topology, NodeRecord self) {
+    private void takeIdleLeases(List<DatabaseRecord> refusedDatabases,Topology topology, NodeRecord self) {
         long timeoutNanos = options.failureTimeout().toNanos();
         List<DatabaseRecord> databases = new ArrayList<>();
-        for (String databaseId :
-                membership.listRefusedDatabaseIds(options.failureTimeout().multipliedBy(3))) {
-            DatabaseRecord database = topology.databases().get(databaseId);
-            if (database != null
-                    && topology.findHolder(database.lease())
-                            .filter(ranks::containsKey)
+        for (DatabaseRecord database : refusedDatabases) { if ( topology.findHolder(database.lease())
+                            .filter(pingedNodes::contains)
                             .map(this::getWatch)
                             .filter(watch -> watch.readAtNanos - watch.reachedAtNanos >= 2 * timeoutNanos
                                     && watch.readAtNanos - watch.witnessedAtNanos >= timeoutNanos
                                     && watch.readAtNanos
                                                     - watch.commitNanosByDatabaseId.getOrDefault(
-                                                            databaseId, watch.readAtNanos)
+                                                            database.id(), watch.readAtNanos)
                                             >= timeoutNanos)
                             .isPresent()) {
                 LOG.warn("taking database {}: its owner is unreachable and commits nothing", database.name());
@@ -228,6 +269,7 @@ public final class FailureDetector {
             membership.updateTopology(current -> current.isUp(self)
                     ? current.updateDatabases(databases::contains, database -> database.transferLease(self))
                     : current);
+databases.forEach(database -> membership.clearRefusedWrite(database.id()));
         }
     }
 
@@ -253,9 +295,9 @@ public final class FailureDetector {
             return Optional.of(Failure.RENEWAL_TIMEOUT);
         }
         long silenceNanos = watch.readAtNanos - watch.reachedAtNanos;
-        if (ranks.containsKey(node)
+        if (pingedNodes.contains(node)
                 && silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
-            if (watch.confirmedUnreachable && silenceNanos >= timeoutNanos) {
+            if (watch.confirmedUnreachable && Math.min(silenceNanos, watch.readAtNanos - registeredAtNanos) >= timeoutNanos) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);
@@ -370,7 +412,8 @@ public final class FailureDetector {
     private CompletableFuture<PingResponse> pingNode(NodeRecord node, Duration timeout) {
         long startNanos = ticker.read();
         return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout).thenApply(payload -> {
-            PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
+            partitionGuard.recordResponse(node);
+PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
             if (TimeUnit.NANOSECONDS.toMicros(ticker.read() - startNanos) < ClusterClock.TOLERANCE_MICROS / 2) {
                 clock.recordPeerTime(node.getNodeId(), response.getEpochMicros());
             }

@@ -1,5 +1,8 @@
 package io.wharf.commit.node;
 
+import org.jspecify.annotations.Nullable;
+import io.wharf.catalog.Heartbeat;
+import java.util.Optional;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodeAddress;
@@ -24,7 +27,9 @@ public final class Membership {
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_BACKOFF_DOUBLINGS = 4;
 
-    private final Catalog catalog;
+    private record SuccessorState(long incarnation, Optional<Heartbeat> heartbeat) {}
+
+private final Catalog catalog;
     private final CommitEnvironment environment;
     private final NodeAddress address;
     private final SharedRefresh topologyRefresh;
@@ -35,6 +40,8 @@ public final class Membership {
     private volatile NodeRecord node;
     private volatile long stableAtNanos;
     private int evictionCount;
+private @Nullable SuccessorState successorState;
+private int silentSuccessorReadCount;
 
     /** Registers a new incarnation of the node. */
     public Membership(Catalog catalog, NodeAddress address, CommitEnvironment environment, Executor executor) {
@@ -108,20 +115,26 @@ public final class Membership {
         refusalNanosByDatabaseId.put(databaseId, environment.ticker().read());
     }
 
-    /** Returns the databases with a refused write in the last {@code maxAge}. */
+    void clearRefusedWrite(String databaseId) { refusalNanosByDatabaseId.remove(databaseId); }
+
+/** Returns the databases with a refused write in the last {@code maxAge}. */
     Set<String> listRefusedDatabaseIds(Duration maxAge) {
         long nowNanos = environment.ticker().read();
         refusalNanosByDatabaseId.values().removeIf(refusalNanos -> nowNanos - refusalNanos > maxAge.toNanos());
         return refusalNanosByDatabaseId.keySet();
     }
 
-    /** Registers the next incarnation if this one was evicted, or throws 57P03 if it was replaced. One thread calls this. */
+    /**
+     * Registers the next incarnation if this one was evicted, or was replaced by a process that no longer runs. Throws 57P03 while
+     * that process runs. One thread calls this, once per heartbeat interval.
+     */
     public void rejoinIfEvicted() {
         if (topology.isUp(node)) {
             return;
         }
+Optional<NodeRecord> endedSuccessor = findEndedSuccessor();
         Topology updated = catalog.updateTopology(current -> {
-            if (current.isReplaced(node)) {
+            if (current.isReplaced(node) && !endedSuccessor.equals(Optional.ofNullable(current.nodes().get(address.nodeId())))) {
                 throw Catalog.createReplacedError(address.nodeId());
             }
             return current.registerNode(address, node.processToken());
@@ -132,6 +145,25 @@ public final class Membership {
         LOG.warn("node {} was evicted and has rejoined as incarnation {}", address.nodeId(), node.incarnation());
         installTopology(updated);
         listeners.forEach(Runnable::run);
+    }
+
+    /** Returns the process that has replaced this one, if it has stopped or its heartbeat has been unchanged for two failure timeouts. */
+    private Optional<NodeRecord> findEndedSuccessor() {
+        Topology current = topology;
+        // The count restarts if the read fails, since the successor may lack storage too.
+        int previousCount = silentSuccessorReadCount;
+        silentSuccessorReadCount = 0;
+        if (!current.isReplaced(node)) {
+            return Optional.empty();
+        }
+        NodeRecord successor = Objects.requireNonNull(current.nodes().get(address.nodeId()));
+        SuccessorState state = new SuccessorState(successor.incarnation(), catalog.findHeartbeat(address.nodeId()));
+        silentSuccessorReadCount = state.equals(successorState) ? previousCount + 1 : 0;
+        successorState = state;
+        CommitOptions options = environment.options();
+        return successor.state() == NodeRecord.State.STOPPED
+                || silentSuccessorReadCount >= 2 * options.failureTimeout().dividedBy(options.heartbeatInterval())
+                ? Optional.of(successor) : Optional.empty();
     }
 
     /** The wait doubles with each eviction, so that a flapping node does not keep interrupting writes. */

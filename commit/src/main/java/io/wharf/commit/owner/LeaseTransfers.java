@@ -56,10 +56,10 @@ public final class LeaseTransfers {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
         boolean stable = membership.isStable();
-        // A node that is cut off from the holder would interrupt the writes of the nodes that are not.
+        // A node that is cut off from the holder, in either direction, would interrupt the writes of the nodes that are not.
         Map<NodeRecord, Boolean> pingResults = new HashMap<>();
         Predicate<DatabaseRecord> hasReachableHolder = database -> topology.findHolder(database.lease())
-                .map(holder -> pingResults.computeIfAbsent(holder, this::answersPing))
+                .map(holder -> pingResults.computeIfAbsent(holder, this::exchangePings))
                 .orElse(true);
         takeLeases(topology.getLiveDatabases().stream()
                 .filter(database -> owners.hasEnded(database)
@@ -75,12 +75,10 @@ public final class LeaseTransfers {
         }
     }
 
-    private boolean answersPing(NodeRecord node) {
+    private boolean exchangePings(NodeRecord node) {
         return peers.callPeer(
                         node,
-                        PeerMethod.PING,
-                        ByteString.EMPTY,
-                        environment.options().responseTimeout())
+                        PeerMethod.PING_CALLER, ByteString.copyFromUtf8(membership.getNode().getNodeId()), environment.options().responseTimeout().multipliedBy(2))
                 .handle((_, failure) -> failure == null)
                 .join();
     }

@@ -46,6 +46,7 @@ public final class Replicas {
     private long pinSequence = ThreadLocalRandom.current().nextLong();
     private @Nullable Map<String, NodePins.DatabasePins> publishedPins;
     private long publishedAtNanos;
+private volatile long publishedIncarnation;
 
     public Replicas(Catalog catalog, Membership membership, CommitEnvironment environment, Executor executor) {
         this.catalog = catalog;
@@ -71,6 +72,13 @@ public final class Replicas {
     /** Makes the current pins durable, or throws 57P03. */
     public void publishPins() {
         pinPublication.awaitRefresh(Duration.ZERO, PIN_TIMEOUT);
+    }
+
+    /** Publishes the pins again if this node has rejoined, since a process that had replaced it may have overwritten them. */
+    public void republishPinsAfterRejoin() {
+        if (publishedIncarnation != membership.getNode().incarnation()) {
+            publishPins();
+        }
     }
 
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
@@ -140,12 +148,13 @@ public final class Replicas {
         Map<String, NodePins.DatabasePins> pins = new TreeMap<>();
         replicas.forEach((databaseId, replica) -> pins.put(databaseId, replica.getPins()));
         long nowNanos = environment.ticker().read();
-        if (!pins.equals(publishedPins) || nowNanos - publishedAtNanos > PIN_RENEWAL_INTERVAL.toNanos()) {
+        NodeRecord self = membership.getNode();
+if (!pins.equals(publishedPins) || publishedIncarnation != self.incarnation() || nowNanos - publishedAtNanos > PIN_RENEWAL_INTERVAL.toNanos()) {
             publishedPins = null;
-            NodeRecord self = membership.getNode();
             catalog.writePins(self.getNodeId(), new NodePins(++pinSequence, pins, self.incarnation()));
             publishedPins = pins;
             publishedAtNanos = nowNanos;
+publishedIncarnation = self.incarnation();
         }
     }
 }

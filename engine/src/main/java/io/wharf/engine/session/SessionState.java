@@ -52,6 +52,11 @@ final class SessionState implements TransactionManager.Listener {
     /** It joins the search path on first use only, since sessions with different paths cannot share plans. */
     private @Nullable String temporarySchemaName;
 
+    /** Whether a committed transaction has created the temporary schema, and whether the committing one does. */
+    private boolean hasTemporarySchema;
+
+    private boolean createsTemporarySchema;
+
     SessionState(
             NodeServices services,
             SessionDatabase database,
@@ -93,7 +98,20 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     BindEnvironment createEnvironment(SchemaCatalog catalog, SettingValues values) {
-        return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
+        checkTemporarySchema(catalog);
+return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
+    }
+
+    /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */
+    private void checkTemporarySchema(SchemaCatalog catalog) {
+        if (hasTemporarySchema && !containsTemporarySchema(catalog)) {
+            throw new WharfException(SqlState.ADMIN_SHUTDOWN,
+                "terminating connection because its temporary tables were dropped while node %s was out of the cluster".formatted(services.nodeId()));
+        }
+    }
+
+    private boolean containsTemporarySchema(SchemaCatalog catalog) {
+        return temporarySchemaName != null && catalog.getSchemaNames().contains(temporarySchemaName);
     }
 
     /** The temporary schema comes first, or directly before its alias if the setting lists that. */
@@ -123,6 +141,7 @@ final class SessionState implements TransactionManager.Listener {
         }
         services.temporarySchemas().releaseName(temporarySchemaName);
         temporarySchemaName = null;
+hasTemporarySchema = false;
         try {
             services.temporarySchemas().dropReleasedSchemas(database);
         } catch (WharfException | StoreUnavailableException e) {
@@ -178,6 +197,7 @@ final class SessionState implements TransactionManager.Listener {
         cursors.prepareCommit();
         commitDrops.dropTables();
         if (transactions.getTransaction().hasChanges()) {
+ createsTemporarySchema = temporarySchemaName != null && !hasTemporarySchema && containsTemporarySchema(transactions.getTransaction().peekCatalog(false));
             // It throws if the role may no longer use the session, or a change of roles has become invalid.
             var _ = policies.hasChanges() ? access.getCurrentPrincipal() : access.getPrincipal();
         }
@@ -232,6 +252,8 @@ final class SessionState implements TransactionManager.Listener {
 
     @Override
     public void finishTransaction(boolean committed) {
+hasTemporarySchema |= committed && createsTemporarySchema;
+createsTemporarySchema = false;
         policies.discardChanges();
         databaseChanges.clear();
         createdDatabase = false;

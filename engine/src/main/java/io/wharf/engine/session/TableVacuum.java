@@ -64,7 +64,7 @@ final class TableVacuum {
 
     /** Returns the version from which the table holds no value that was deleted before the call. */
     private long vacuumTable(long tableId) {
-        long version = database.commitMaintenance(Changes.createSealTail(tableId));
+        long version = database.commitRewrite(Changes.createSealTail(tableId));
         Predicate<Segment> needsRewrite;
         try (PinnedSnapshot pin = database.acquireSnapshot(version, false)) {
             needsRewrite = createSegmentFilter(pin.getState().getTable(tableId), version);
@@ -80,7 +80,7 @@ final class TableVacuum {
                 if (inputs.isEmpty()) {
                     return state.getVersion();
                 }
-                version = database.commitMaintenance(Changes.rewriteSegments(state, tableId, inputs));
+                version = database.commitRewrite(Changes.rewriteSegments(state, tableId, inputs));
             } catch (WharfException exception) {
                 // A compaction may have taken the segment.
                 if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {

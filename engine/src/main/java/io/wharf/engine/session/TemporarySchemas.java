@@ -1,5 +1,7 @@
 package io.wharf.engine.session;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import com.google.common.hash.Hashing;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -36,7 +38,11 @@ import org.slf4j.LoggerFactory;
 public final class TemporarySchemas implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(TemporarySchemas.class);
     private static final String NAME_PREFIX = "pg_temp_";
-    private static final long SWEEP_INTERVAL_SECONDS = 2;
+    private static final long SWEEP_INTERVAL_MILLIS = 500;
+
+    /** How long the schemas of a node stay in each state. A running node that reaches storage registers again within the shortest. */
+    private static final Map<NodeRecord.State, Duration> TIMEOUTS_BY_STATE = Map.of(
+        NodeRecord.State.CRASHED, Duration.ofMillis(2500), NodeRecord.State.EVICTED, Duration.ofMinutes(10));
 
     private final Catalog catalog;
     private final CommitService commitService;
@@ -47,7 +53,10 @@ public final class TemporarySchemas implements AutoCloseable {
     /** The databases in which a session of this node could not drop its schema. */
     private final Set<String> pendingDatabaseIds = ConcurrentHashMap.newKeySet();
 
-    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
+    /** When the sweeper first saw each record of the topology. Confined to its thread. */
+private Map<NodeRecord, Long> observedNanosByNode = Map.of();
+
+private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("temporary-schemas").daemon().factory());
 
     public TemporarySchemas(Catalog catalog, CommitService commitService) {
@@ -56,9 +65,7 @@ public final class TemporarySchemas implements AutoCloseable {
         this.processPrefix = formatProcessPrefix(commitService.getNode());
         var _ = sweeper.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::sweepDatabases),
-                SWEEP_INTERVAL_SECONDS,
-                SWEEP_INTERVAL_SECONDS,
-                TimeUnit.SECONDS);
+                SWEEP_INTERVAL_MILLIS, SWEEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -90,6 +97,8 @@ public final class TemporarySchemas implements AutoCloseable {
     }
 
     private void sweepDatabases() {
+ long nowNanos = commitService.getEnvironment().ticker().read();
+ observedNanosByNode = Maps.toMap(commitService.getTopology().nodes().values(), node -> observedNanosByNode.getOrDefault(node, nowNanos));
         Set<String> ownedIds = commitService.getOwnedVersions().keySet();
         for (DatabaseRecord record : commitService.getTopology().getLiveDatabases()) {
             boolean isPending = pendingDatabaseIds.remove(record.id());
@@ -120,7 +129,7 @@ public final class TemporarySchemas implements AutoCloseable {
         }
     }
 
-    /** An evicted process may be only cut off, so its schemas stay until it is replaced or its record is removed. */
+    /** An evicted process may be only cut off. Its sessions then end when they find their schemas missing. */
     private Set<String> listAbandonedSchemas(DatabaseState state, Topology topology) {
         List<String> names = state.getCatalog().getSchemaNames().stream()
                 .filter(name -> name.startsWith(NAME_PREFIX))
@@ -129,13 +138,19 @@ public final class TemporarySchemas implements AutoCloseable {
             return Set.of();
         }
         Set<String> registeredPrefixes = topology.nodes().values().stream()
-                .filter(node -> node.state() != NodeRecord.State.STOPPED)
+                .filter(node -> node.state() != NodeRecord.State.STOPPED && !hasTimedOut(node))
                 .map(TemporarySchemas::formatProcessPrefix)
                 .collect(Collectors.toSet());
         return names.stream()
                 .filter(name ->
                         isReleased(name) || !registeredPrefixes.contains(name.substring(0, name.lastIndexOf('_') + 1)))
                 .collect(Collectors.toSet());
+    }
+
+    private boolean hasTimedOut(NodeRecord node) {
+        Duration timeout = TIMEOUTS_BY_STATE.get(node.state());
+        long nowNanos = commitService.getEnvironment().ticker().read();
+        return timeout != null && nowNanos - observedNanosByNode.getOrDefault(node, nowNanos) >= timeout.toNanos();
     }
 
     private boolean isReleased(String name) {
