@@ -70,7 +70,7 @@ public final class DuckDbInstance implements AutoCloseable {
         ScalarFunctions.Definition definition = new ScalarFunctions.Definition(
                 types,
                 resultType,
-                (chunk, context) -> function.apply(VectorReader.readChunk(chunk, types), context),
+                (chunk, start, context) -> function.apply(VectorReader.readChunk(chunk, types, start), context),
                 functionContexts::get);
         try (DuckDbConnection connection = connect()) {
             // Concurrent catalog changes would conflict.

@@ -41,7 +41,7 @@ final class PercentileFunction {
                 new ScalarFunctions.Definition(
                         List.of(LIST_TYPE, LIST_TYPE, SqlType.BOOLEAN),
                         LIST_TYPE,
-                        (chunk, _) -> evaluateChunk(chunk),
+                        (chunk, _, _) -> evaluateChunk(chunk),
                         _ -> null),
                 false);
     }

@@ -2,6 +2,7 @@ package io.wharf.duckdb;
 
 import static io.wharf.duckdb.NativeFunction.COLUMN_COUNT;
 import static io.wharf.duckdb.NativeFunction.COLUMN_LOGICAL_TYPE;
+import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.DESTROY_DATA_CHUNK;
 import static io.wharf.duckdb.NativeFunction.DESTROY_RESULT;
 import static io.wharf.duckdb.NativeFunction.RESULT_ERROR;
@@ -22,6 +23,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ final class QueryResult implements RowStream {
     private final BatchQueue fetched = new BatchQueue(List.of());
     private final List<SqlType> types;
     private final NativeThreads threads;
+    private long currentChunk;
+    private int consumedRowCount;
     private boolean destroyed;
 
     QueryResult(List<SqlType> types, NativeThreads threads) {
@@ -96,15 +100,29 @@ final class QueryResult implements RowStream {
     void fetchBatches() {
         boolean hasMore = true;
         while (hasMore && fetched.getBatchCount() < CHUNKS_PER_FETCH && fetched.getBufferedBytes() < BYTES_PER_FETCH) {
-            hasMore = fetchChunk(chunk -> fetched.addBatch(VectorReader.readChunk(chunk, types)));
+            hasMore = consumeRows(chunk -> {
+                RowBatch batch = VectorReader.readChunk(chunk, types, consumedRowCount);
+                fetched.addBatch(batch);
+                return batch.rowCount();
+            });
         }
     }
 
     /** Passes the next {@code duckdb_data_chunk} to {@code consumer}, or returns false. A failure closes the result. */
     boolean fetchChunk(LongConsumer consumer) {
+        return consumeRows(chunk -> {
+            consumer.accept(chunk);
+            return (int) DATA_CHUNK_GET_SIZE.call(chunk);
+        });
+    }
+
+    /** As {@link #fetchChunk}, but {@code consumer} returns a row count, and gets the same chunk until it has consumed all rows. */
+    private boolean consumeRows(LongToIntFunction consumer) {
         try {
-            long chunk = (long) FETCH_CHUNK.invokeExact(result);
-            if (chunk == 0) {
+            if (currentChunk == 0) {
+                currentChunk = (long) FETCH_CHUNK.invokeExact(result);
+            }
+            if (currentChunk == 0) {
                 long message = RESULT_ERROR.call(result.address());
                 if (message != 0) {
                     throw DuckDbErrors.convertError(message);
@@ -112,19 +130,27 @@ final class QueryResult implements RowStream {
                 destroyResult();
                 return false;
             }
-            try {
-                consumer.accept(chunk);
-                return true;
-            } finally {
-                DESTROY_DATA_CHUNK.destroyHandle(chunk);
+            consumedRowCount += consumer.applyAsInt(currentChunk);
+            if (consumedRowCount == DATA_CHUNK_GET_SIZE.call(currentChunk)) {
+                destroyChunk();
             }
+            return true;
         } catch (Throwable failure) {
             close();
             throw NativeLibrary.convertFailure(failure);
         }
     }
 
+    private void destroyChunk() {
+        if (currentChunk != 0) {
+            DESTROY_DATA_CHUNK.destroyHandle(currentChunk);
+            currentChunk = 0;
+            consumedRowCount = 0;
+        }
+    }
+
     private void destroyResult() {
+        destroyChunk();
         if (!destroyed) {
             destroyed = true;
             try {

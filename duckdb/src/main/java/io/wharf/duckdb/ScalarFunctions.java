@@ -35,10 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Registers Java functions in DuckDB, and serves their calls. A call's bind data is its connection id plus one. */
 final class ScalarFunctions {
-    /** A {@link VectorFunction} that reads its arguments from the data chunk itself. */
+    /** A {@link VectorFunction} that reads its arguments from the data chunk itself, from the row index {@code start}. */
     @FunctionalInterface
     interface ChunkFunction {
-        ColumnVector apply(long chunk, @Nullable Object context);
+        ColumnVector apply(long chunk, int start, @Nullable Object context);
     }
 
     /** @param findContext returns the function context of a connection id */
@@ -47,6 +47,9 @@ final class ScalarFunctions {
             SqlType resultType,
             ChunkFunction function,
             LongFunction<@Nullable Object> findContext) {}
+
+    /** DuckDB's memory limit does not cover the vectors of an expression. */
+    private static final long MAX_RESULT_BYTES = 1L << 30;
 
     private static final HandleTable<Definition> DEFINITIONS = new HandleTable<>();
     private static final long IDENTITY_CALLBACK = NativeLibrary.exportCallback((bindData, _, _) -> bindData);
@@ -101,8 +104,20 @@ final class ScalarFunctions {
     private static void executeCall(long info, long input, long output) {
         Definition definition = DEFINITIONS.getEntry(SCALAR_FUNCTION_GET_EXTRA_INFO.call(info));
         Object context = definition.findContext().apply(SCALAR_FUNCTION_GET_BIND_DATA.call(info) - 1);
-        VectorWriter.writeVector(
-                output, definition.resultType(), definition.function().apply(input, context), 0, (int)
-                        DATA_CHUNK_GET_SIZE.call(input));
+        int rowCount = (int) DATA_CHUNK_GET_SIZE.call(input);
+        long sizeBytes = 0;
+        for (int start = 0; start < rowCount; ) {
+            ColumnVector values = definition.function().apply(input, start, context);
+            int count = Math.clamp(values.size(), 1, rowCount - start);
+            VectorWriter.writeRange(output, start, definition.resultType(), values, 0, count);
+            start += count;
+            sizeBytes += start < rowCount ? values.getSizeBytes() : 0;
+            if (sizeBytes > MAX_RESULT_BYTES) {
+                throw new WharfException(
+                        SqlState.OUT_OF_MEMORY,
+                        "the values of a function for %d rows exceed %d MiB"
+                                .formatted(rowCount, MAX_RESULT_BYTES >> 20));
+            }
+        }
     }
 }

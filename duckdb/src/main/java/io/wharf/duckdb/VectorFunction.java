@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface VectorFunction {
     /**
-     * Returns one value for each row of {@code arguments}, rows with NULLs included.
+     * Returns one value for each row of {@code arguments}, rows with NULLs included. It may stop after any row, and is then
+     * called again with the remaining rows.
      *
      * @param context the value of {@link DuckDbConnection#setFunctionContext} of the connection that runs the query
      */

@@ -1,5 +1,7 @@
 package io.wharf.duckdb;
 
+import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -18,4 +20,16 @@ final class VectorLayout {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private VectorLayout() {}
+
+    /** Returns the address of the value at {@code index} of {@code vector}, or 0 for a struct, whose children hold its values. */
+    static long getValueAddress(long vector, SqlType type, int index) {
+        long sizeBytes = switch (PhysicalType.of(type)) {
+            case STRUCT -> 0;
+            case FLOAT -> Float.BYTES;
+            case DOUBLE -> Double.BYTES;
+            default ->
+                type.getVectorKind() == VectorKind.LONG ? PhysicalType.getIntegerSizeBytes(type) : WIDE_VALUE_BYTES;
+        };
+        return sizeBytes == 0 ? 0 : NativeFunction.VECTOR_GET_DATA.call(vector) + sizeBytes * index;
+    }
 }

@@ -3,7 +3,6 @@ package io.wharf.duckdb;
 import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_VECTOR;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
-import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.STRUCT_VECTOR_GET_CHILD;
 import static io.wharf.duckdb.NativeFunction.VECTOR_GET_DATA;
 import static io.wharf.duckdb.NativeFunction.VECTOR_GET_VALIDITY;
@@ -23,6 +22,7 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.ValueSizes;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
@@ -37,19 +37,64 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Copies flat DuckDB vectors to the Java heap. */
 final class VectorReader {
+    private static final long MAX_BATCH_BYTES = 1 << 20;
+
     private VectorReader() {}
 
-    static RowBatch readChunk(long chunk, List<SqlType> types) {
-        int rowCount = (int) DATA_CHUNK_GET_SIZE.call(chunk);
+    /** Reads the rows of {@code chunk} from the index {@code start}, up to the first with which they exceed {@link #MAX_BATCH_BYTES}. */
+    static RowBatch readChunk(long chunk, List<SqlType> types, int start) {
+        List<IntToLongFunction> sizeReaders = new ArrayList<>();
+        for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
+            IntToLongFunction sizeReader =
+                    createSizeReader(DATA_CHUNK_GET_VECTOR.call(chunk, columnIndex), types.get(columnIndex));
+            if (sizeReader != null) {
+                sizeReaders.add(sizeReader);
+            }
+        }
+        int maxRowCount = (int) DATA_CHUNK_GET_SIZE.call(chunk) - start;
+        int rowCount = sizeReaders.isEmpty() ? maxRowCount : 0;
+        for (long sizeBytes = 0; rowCount < maxRowCount && sizeBytes <= MAX_BATCH_BYTES; rowCount++) {
+            for (IntToLongFunction sizeReader : sizeReaders) {
+                sizeBytes += sizeReader.applyAsLong(start + rowCount);
+            }
+        }
         List<ColumnVector> columns = new ArrayList<>(types.size());
         for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-            columns.add(readVector(DATA_CHUNK_GET_VECTOR.call(chunk, columnIndex), types.get(columnIndex), rowCount));
+            columns.add(
+                    readRange(DATA_CHUNK_GET_VECTOR.call(chunk, columnIndex), types.get(columnIndex), start, rowCount));
         }
         return new RowBatch(columns, rowCount);
+    }
+
+    /** Returns a function from an index to the approximate heap size of that value, or null if {@code type} has a fixed size. */
+    private static @Nullable IntToLongFunction createSizeReader(long vector, SqlType type) {
+        PhysicalType physicalType = PhysicalType.of(type);
+        if (physicalType != PhysicalType.VARCHAR
+                && physicalType != PhysicalType.BLOB
+                && physicalType != PhysicalType.LIST) {
+            return null;
+        }
+        long data = VECTOR_GET_DATA.call(vector);
+        long validity = VECTOR_GET_VALIDITY.call(vector);
+        if (physicalType != PhysicalType.LIST) {
+            return index ->
+                    isValid(validity, index) ? MEMORY.get(JAVA_INT_UNALIGNED, data + WIDE_VALUE_BYTES * index) : 0;
+        }
+        IntToLongFunction elementSizeReader =
+                createSizeReader(LIST_VECTOR_GET_CHILD.call(vector), DuckDbTypes.getElementType(type));
+        return index -> {
+            int length = isValid(validity, index) ? readListLength(data, index) : 0;
+            long sizeBytes = (long) ValueSizes.BOXED_VALUE_BYTES * length;
+            for (int elementIndex = 0; elementSizeReader != null && elementIndex < length; elementIndex++) {
+                sizeBytes += elementSizeReader.applyAsLong(readListOffset(data, index) + elementIndex);
+            }
+            return sizeBytes;
+        };
     }
 
     /** Returns whether the value at {@code index} is not NULL. {@code validity} is the address of a mask, or 0. */
@@ -59,26 +104,33 @@ final class VectorReader {
     }
 
     static ColumnVector readVector(long vector, SqlType type, int count) {
-        boolean[] nulls = readNulls(vector, count);
+        return readRange(vector, type, 0, count);
+    }
+
+    private static ColumnVector readRange(long vector, SqlType type, int start, int count) {
+        boolean[] nulls = readNulls(vector, start, count);
+        long data = VectorLayout.getValueAddress(vector, type, start);
         return switch (type.getVectorKind()) {
-            case LONG -> readLongs(VECTOR_GET_DATA.call(vector), type, count, nulls);
-            case DOUBLE -> readDoubles(VECTOR_GET_DATA.call(vector), type, count, nulls);
+            case LONG -> readLongs(data, type, count, nulls);
+            case DOUBLE -> readDoubles(data, type, count, nulls);
             case BYTES ->
                 type.kind() == TypeKind.UUID
-                        ? readUuids(VECTOR_GET_DATA.call(vector), type, count, nulls)
-                        : readStrings(VECTOR_GET_DATA.call(vector), type, count, nulls);
-            case OBJECT -> readObjects(vector, type, count, nulls);
+                        ? readUuids(data, type, count, nulls)
+                        : readStrings(data, type, count, nulls);
+            case OBJECT -> readObjects(vector, type, start, count, nulls);
         };
     }
 
-    private static boolean @Nullable [] readNulls(long vector, int count) {
+    private static boolean @Nullable [] readNulls(long vector, int start, int count) {
         long validity = VECTOR_GET_VALIDITY.call(vector);
         boolean[] nulls = null;
-        for (int start = 0; validity != 0 && start < count; start += Long.SIZE) {
-            long nullBits = ~MEMORY.get(JAVA_LONG_UNALIGNED, validity + start / Byte.SIZE);
+        for (int wordStart = start - start % Long.SIZE;
+                validity != 0 && wordStart < start + count;
+                wordStart += Long.SIZE) {
+            long nullBits = ~MEMORY.get(JAVA_LONG_UNALIGNED, validity + wordStart / Byte.SIZE);
             for (; nullBits != 0; nullBits &= nullBits - 1) {
-                int index = start + Long.numberOfTrailingZeros(nullBits);
-                if (index < count) {
+                int index = wordStart + Long.numberOfTrailingZeros(nullBits) - start;
+                if (index >= 0 && index < count) {
                     if (nulls == null) {
                         nulls = new boolean[count];
                     }
@@ -172,8 +224,9 @@ final class VectorReader {
         return new BytesVector(type, count, nulls, offsets, bytes);
     }
 
-    private static ObjectVector readObjects(long vector, SqlType type, int count, boolean @Nullable [] nulls) {
-        IntFunction<Object> reader = createObjectReader(vector, type, count);
+    private static ObjectVector readObjects(
+            long vector, SqlType type, int start, int count, boolean @Nullable [] nulls) {
+        IntFunction<Object> reader = createObjectReader(vector, type, start, count, nulls);
         @Nullable Object[] values = new Object[count];
         for (int index = 0; index < count; index++) {
             if (nulls == null || !nulls[index]) {
@@ -183,17 +236,16 @@ final class VectorReader {
         return new ObjectVector(type, count, nulls, values);
     }
 
-    private static IntFunction<Object> createObjectReader(long vector, SqlType type, int count) {
+    private static IntFunction<Object> createObjectReader(
+            long vector, SqlType type, int start, int count, boolean @Nullable [] nulls) {
         PhysicalType physicalType = PhysicalType.of(type);
         if (physicalType == PhysicalType.STRUCT) {
-            return createUnconstrainedNumericReader(vector, count);
+            return createUnconstrainedNumericReader(vector, start, count);
         }
-        long data = VECTOR_GET_DATA.call(vector);
+        long data = VectorLayout.getValueAddress(vector, type, start);
         if (physicalType == PhysicalType.LIST) {
-            int elementCount = Math.toIntExact(LIST_VECTOR_GET_SIZE.call(vector));
-            ColumnVector elements =
-                    readVector(LIST_VECTOR_GET_CHILD.call(vector), DuckDbTypes.getElementType(type), elementCount);
-            return index -> readList(data + WIDE_VALUE_BYTES * index, elements);
+            return createListReader(
+                    data, LIST_VECTOR_GET_CHILD.call(vector), DuckDbTypes.getElementType(type), count, nulls);
         }
         if (physicalType == PhysicalType.INTERVAL) {
             return index -> readInterval(data + WIDE_VALUE_BYTES * index);
@@ -201,10 +253,13 @@ final class VectorReader {
         return index -> readDecimal(data + WIDE_VALUE_BYTES * index, type.scale());
     }
 
-    private static IntFunction<Object> createUnconstrainedNumericReader(long vector, int count) {
-        ColumnVector values = readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 0), NumericFields.TYPES.get(0), count);
-        BytesVector excesses = (BytesVector) readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 1), SqlType.TEXT, count);
-        LongVector scales = (LongVector) readVector(STRUCT_VECTOR_GET_CHILD.call(vector, 2), SqlType.SMALLINT, count);
+    private static IntFunction<Object> createUnconstrainedNumericReader(long vector, int start, int count) {
+        ColumnVector values =
+                readRange(STRUCT_VECTOR_GET_CHILD.call(vector, 0), NumericFields.TYPES.get(0), start, count);
+        BytesVector excesses =
+                (BytesVector) readRange(STRUCT_VECTOR_GET_CHILD.call(vector, 1), SqlType.TEXT, start, count);
+        LongVector scales =
+                (LongVector) readRange(STRUCT_VECTOR_GET_CHILD.call(vector, 2), SqlType.SMALLINT, start, count);
         return index -> new NumericFields(
                         (BigDecimal) Objects.requireNonNull(
                                 values.getValue(index), "a non-NULL numeric has a NULL value field"),
@@ -213,9 +268,40 @@ final class VectorReader {
                 .joinFields();
     }
 
-    private static List<@Nullable Object> readList(long entry, ColumnVector elements) {
-        int start = (int) MEMORY.get(JAVA_LONG_UNALIGNED, entry);
-        int length = (int) MEMORY.get(JAVA_LONG_UNALIGNED, entry + 8);
+    /** Reads the elements of all lists at once, unless they are scattered in the vector {@code child}. */
+    private static IntFunction<Object> createListReader(
+            long data, long child, SqlType elementType, int count, boolean @Nullable [] nulls) {
+        int minOffset = Integer.MAX_VALUE;
+        int maxEnd = 0;
+        long elementCount = 0;
+        for (int index = 0; index < count; index++) {
+            if ((nulls == null || !nulls[index]) && readListLength(data, index) > 0) {
+                minOffset = Math.min(minOffset, readListOffset(data, index));
+                maxEnd = Math.max(maxEnd, Math.addExact(readListOffset(data, index), readListLength(data, index)));
+                elementCount += readListLength(data, index);
+            }
+        }
+        int start = Math.min(minOffset, maxEnd);
+        ColumnVector elements =
+                maxEnd - start <= elementCount ? readRange(child, elementType, start, maxEnd - start) : null;
+        return index -> {
+            int length = readListLength(data, index);
+            int offset = length == 0 ? start : readListOffset(data, index);
+            return elements == null
+                    ? readList(readRange(child, elementType, offset, length), 0, length)
+                    : readList(elements, offset - start, length);
+        };
+    }
+
+    private static int readListOffset(long data, int index) {
+        return Math.toIntExact(MEMORY.get(JAVA_LONG_UNALIGNED, data + WIDE_VALUE_BYTES * index));
+    }
+
+    private static int readListLength(long data, int index) {
+        return Math.toIntExact(MEMORY.get(JAVA_LONG_UNALIGNED, data + WIDE_VALUE_BYTES * index + 8));
+    }
+
+    private static List<@Nullable Object> readList(ColumnVector elements, int start, int length) {
         List<@Nullable Object> list = new ArrayList<>(length);
         for (int index = 0; index < length; index++) {
             list.add(elements.getValue(start + index));

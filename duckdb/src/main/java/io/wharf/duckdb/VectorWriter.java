@@ -1,11 +1,11 @@
 package io.wharf.duckdb;
 
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
+import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_RESERVE;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_SET_SIZE;
 import static io.wharf.duckdb.NativeFunction.STRUCT_VECTOR_GET_CHILD;
 import static io.wharf.duckdb.NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE;
-import static io.wharf.duckdb.NativeFunction.VECTOR_GET_DATA;
 import static io.wharf.duckdb.NativeFunction.VECTOR_GET_VALIDITY;
 import static io.wharf.duckdb.NativeFunction.isError;
 import static io.wharf.duckdb.NativeLibrary.MEMORY;
@@ -62,6 +62,11 @@ final class VectorWriter {
 
     /** Sets the first {@code count} values of {@code vector}, which has that capacity and the DuckDB type of {@code type}. */
     static void writeVector(long vector, SqlType type, ColumnVector source, int start, int count) {
+        writeRange(vector, 0, type, source, start, count);
+    }
+
+    /** As {@link #writeVector}, but appends to the first {@code targetStart} values, which earlier calls have set. */
+    static void writeRange(long vector, int targetStart, SqlType type, ColumnVector source, int start, int count) {
         if (!type.equals(source.getType())
                 && !DuckDbTypes.formatType(type).equals(DuckDbTypes.formatType(source.getType()))) {
             throw new IllegalArgumentException("expected a vector of " + type + ", but got one of " + source.getType());
@@ -70,31 +75,35 @@ final class VectorWriter {
         if (count == 0) {
             return;
         }
+        long data = VectorLayout.getValueAddress(vector, type, targetStart);
         switch (source) {
-            case LongVector longs -> writeLongs(VECTOR_GET_DATA.call(vector), longs, start, count);
-            case DoubleVector doubles -> writeDoubles(VECTOR_GET_DATA.call(vector), doubles, start, count);
+            case LongVector longs -> writeLongs(data, longs, start, count);
+            case DoubleVector doubles -> writeDoubles(data, doubles, start, count);
             case BytesVector uuids
-            when uuids.getType().kind() == TypeKind.UUID ->
-                writeUuids(VECTOR_GET_DATA.call(vector), uuids, start, count);
-            case BytesVector strings -> writeStrings(vector, strings, start, count);
-            case ObjectVector objects -> writeObjects(vector, objects, start, count);
+            when uuids.getType().kind() == TypeKind.UUID -> writeUuids(data, uuids, start, count);
+            case BytesVector strings -> writeStrings(vector, targetStart, strings, start, count);
+            case ObjectVector objects -> writeObjects(vector, targetStart, objects, start, count);
         }
-        writeNulls(vector, source.getNulls(), start, count);
+        writeNulls(vector, targetStart, source.getNulls(), start, count);
     }
 
-    private static void writeNulls(long vector, boolean @Nullable [] nulls, int start, int count) {
+    private static void writeNulls(long vector, int targetStart, boolean @Nullable [] nulls, int start, int count) {
         if (nulls == null) {
             return;
         }
         VECTOR_ENSURE_VALIDITY_WRITABLE.call(vector);
         long validity = VECTOR_GET_VALIDITY.call(vector);
-        for (int wordStart = 0; wordStart < count; wordStart += Long.SIZE) {
-            long nullBits = 0;
-            int bitCount = Math.min(Long.SIZE, count - wordStart);
-            for (int bit = 0; bit < bitCount; bit++) {
-                nullBits |= (nulls[start + wordStart + bit] ? 1L : 0L) << bit;
+        for (int wordStart = targetStart - targetStart % Long.SIZE;
+                wordStart < targetStart + count;
+                wordStart += Long.SIZE) {
+            long wordAddress = validity + wordStart / Byte.SIZE;
+            int firstBit = Math.max(0, targetStart - wordStart);
+            long nullBits = firstBit == 0 ? 0 : ~MEMORY.get(JAVA_LONG_UNALIGNED, wordAddress);
+            int bitCount = Math.min(Long.SIZE, targetStart + count - wordStart);
+            for (int bit = firstBit; bit < bitCount; bit++) {
+                nullBits |= (nulls[start + wordStart + bit - targetStart] ? 1L : 0L) << bit;
             }
-            MEMORY.set(JAVA_LONG_UNALIGNED, validity + wordStart / Byte.SIZE, ~nullBits);
+            MEMORY.set(JAVA_LONG_UNALIGNED, wordAddress, ~nullBits);
         }
     }
 
@@ -142,12 +151,12 @@ final class VectorWriter {
         }
     }
 
-    private static void writeStrings(long vector, BytesVector source, int start, int count) {
+    private static void writeStrings(long vector, int targetStart, BytesVector source, int start, int count) {
         int[] offsets = source.getOffsets();
         byte[] bytes = source.getBytes();
-        long data = VECTOR_GET_DATA.call(vector);
+        long data = VectorLayout.getValueAddress(vector, source.getType(), targetStart);
         long heapBase = hasLongString(offsets, start, count)
-                ? copyToStringHeap(vector, data, bytes, offsets[start], offsets[start + count])
+                ? copyToStringHeap(vector, targetStart, data, bytes, offsets[start], offsets[start + count])
                 : 0;
         for (int index = 0; index < count; index++) {
             int offset = offsets[start + index];
@@ -170,13 +179,17 @@ final class VectorWriter {
     }
 
     /**
-     * Copies all the strings in one call, as the temporary value of row 0, so that the rows can point into that copy.
+     * Copies all the strings in one call, as the temporary value of row {@code targetStart}, so that the rows can point into that copy.
      * Returns the pointer that corresponds to {@code bytes[0]}.
      */
-    private static long copyToStringHeap(long vector, long data, byte[] bytes, int startOffset, int endOffset) {
+    private static long copyToStringHeap(
+            long vector, int targetStart, long data, byte[] bytes, int startOffset, int endOffset) {
         try {
             ASSIGN_STRING.invokeExact(
-                    vector, 0L, MemorySegment.ofArray(bytes).asSlice(startOffset), (long) endOffset - startOffset);
+                    vector,
+                    (long) targetStart,
+                    MemorySegment.ofArray(bytes).asSlice(startOffset),
+                    (long) endOffset - startOffset);
         } catch (Throwable failure) {
             throw NativeLibrary.convertFailure(failure);
         }
@@ -195,35 +208,53 @@ final class VectorWriter {
                 LONG_IN_BYTES.get(Arrays.copyOf(Arrays.copyOfRange(bytes, offset, offset + length), Long.BYTES), 0);
     }
 
-    private static void writeObjects(long vector, ObjectVector source, int start, int count) {
+    private static void writeObjects(long vector, int targetStart, ObjectVector source, int start, int count) {
         switch (PhysicalType.of(source.getType())) {
-            case LIST -> writeLists(vector, source, start, count);
-            case STRUCT -> writeUnconstrainedNumerics(vector, source, start, count);
-            case INTERVAL -> writeIntervals(VECTOR_GET_DATA.call(vector), source, start, count);
-            default -> writeDecimals(VECTOR_GET_DATA.call(vector), source.getType(), source, start, count);
+            case LIST -> writeLists(vector, targetStart, source, start, count);
+            case STRUCT -> writeUnconstrainedNumerics(vector, targetStart, source, start, count);
+            case INTERVAL ->
+                writeIntervals(
+                        VectorLayout.getValueAddress(vector, source.getType(), targetStart), source, start, count);
+            default ->
+                writeDecimals(
+                        VectorLayout.getValueAddress(vector, source.getType(), targetStart),
+                        source.getType(),
+                        source,
+                        start,
+                        count);
         }
     }
 
-    private static void writeLists(long vector, ObjectVector source, int start, int count) {
+    private static void writeLists(long vector, int targetStart, ObjectVector source, int start, int count) {
+        int previousCount = targetStart == 0 ? 0 : Math.toIntExact(LIST_VECTOR_GET_SIZE.call(vector));
         VectorBuilder elements = new VectorBuilder(DuckDbTypes.getElementType(source.getType()), count);
-        long data = VECTOR_GET_DATA.call(vector);
+        long data = VectorLayout.getValueAddress(vector, source.getType(), targetStart);
         for (int index = 0; index < count; index++) {
             int firstElementIndex = elements.size();
             if (source.getValue(start + index) instanceof List<?> list) {
                 list.forEach(elements::appendValue);
             }
-            writeWideValue(data, index, firstElementIndex, elements.size() - firstElementIndex);
+            writeWideValue(data, index, (long) previousCount + firstElementIndex, elements.size() - firstElementIndex);
         }
-        if (isError(LIST_VECTOR_RESERVE.call(vector, elements.size()))
-                || isError(LIST_VECTOR_SET_SIZE.call(vector, elements.size()))) {
-            throw new WharfException(SqlState.OUT_OF_MEMORY, "cannot allocate " + elements.size() + " array elements");
+        long totalCount = (long) previousCount + elements.size();
+        if (isError(LIST_VECTOR_RESERVE.call(vector, totalCount))
+                || isError(LIST_VECTOR_SET_SIZE.call(vector, totalCount))) {
+            throw new WharfException(SqlState.OUT_OF_MEMORY, "cannot allocate " + totalCount + " array elements");
         }
-        writeVector(LIST_VECTOR_GET_CHILD.call(vector), elements.getType(), elements.build(), 0, elements.size());
+        writeRange(
+                LIST_VECTOR_GET_CHILD.call(vector),
+                previousCount,
+                elements.getType(),
+                elements.build(),
+                0,
+                elements.size());
     }
 
-    private static void writeUnconstrainedNumerics(long vector, ObjectVector source, int start, int count) {
+    private static void writeUnconstrainedNumerics(
+            long vector, int targetStart, ObjectVector source, int start, int count) {
         long valueVector = STRUCT_VECTOR_GET_CHILD.call(vector, 0);
-        long valueData = VECTOR_GET_DATA.call(valueVector);
+        long valueData =
+                VectorLayout.getValueAddress(valueVector, DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE, targetStart);
         VectorBuilder excesses = new VectorBuilder(NumericFields.TYPES.get(1), count);
         long[] scales = new long[count];
         for (int index = 0; index < count; index++) {
@@ -238,14 +269,15 @@ final class VectorWriter {
             }
             excesses.appendValue(excess);
         }
-        writeStrings(STRUCT_VECTOR_GET_CHILD.call(vector, 1), (BytesVector) excesses.build(), 0, count);
+        writeStrings(STRUCT_VECTOR_GET_CHILD.call(vector, 1), targetStart, (BytesVector) excesses.build(), 0, count);
         writeLongs(
-                VECTOR_GET_DATA.call(STRUCT_VECTOR_GET_CHILD.call(vector, 2)),
+                VectorLayout.getValueAddress(
+                        STRUCT_VECTOR_GET_CHILD.call(vector, 2), NumericFields.TYPES.get(2), targetStart),
                 new LongVector(NumericFields.TYPES.get(2), count, null, scales),
                 0,
                 count);
         for (int fieldIndex = 0; fieldIndex < NumericFields.TYPES.size(); fieldIndex++) {
-            writeNulls(STRUCT_VECTOR_GET_CHILD.call(vector, fieldIndex), source.getNulls(), start, count);
+            writeNulls(STRUCT_VECTOR_GET_CHILD.call(vector, fieldIndex), targetStart, source.getNulls(), start, count);
         }
     }
 

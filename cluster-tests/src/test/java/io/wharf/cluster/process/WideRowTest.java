@@ -2,7 +2,6 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +45,6 @@ class WideRowTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "memory")
     void functionsReadWideValues(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = startCluster(directory);
                 Connection connection = cluster.openConnection(NODE_ID)) {

@@ -2,6 +2,7 @@ package io.wharf.executor.printer;
 
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.ValueSizes;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param body a tree of calls, constants and parameters; the parameters stand for the arguments
  */
 public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
-    /** Evaluates the body for each row. The first argument is the column at {@code firstColumnIndex}. */
+    private static final long MAX_RESULT_BYTES = 2 << 20;
+
+    /**
+     * Evaluates the body for each row, until the results exceed {@link #MAX_RESULT_BYTES}. The first argument is the column at
+     * {@code firstColumnIndex}.
+     */
     public ColumnVector evaluateBatch(RowBatch rows, int firstColumnIndex, SessionContext session) {
         ColumnVector vector = tryEvaluateVector(body, rows, firstColumnIndex);
         if (vector != null) {
@@ -27,8 +33,11 @@ public record JavaCall(Expression.Call body, List<SqlType> argumentTypes) {
         }
         IntFunction<@Nullable Object> evaluator = compileExpression(body, rows, firstColumnIndex, session);
         VectorBuilder results = new VectorBuilder(body.type(), rows.rowCount());
-        for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-            results.appendValue(evaluator.apply(rowIndex));
+        long sizeBytes = 0;
+        for (int rowIndex = 0; rowIndex < rows.rowCount() && sizeBytes <= MAX_RESULT_BYTES; rowIndex++) {
+            Object value = evaluator.apply(rowIndex);
+            sizeBytes += ValueSizes.estimateSizeBytes(value);
+            results.appendValue(value);
         }
         return results.build();
     }

@@ -34,6 +34,7 @@ public final class PlanPrinter {
     private final PrintTarget target;
     private final ExpressionPrinter expressions;
     private final AggregatePrinter aggregates;
+    private final SeriesBlocks seriesBlocks;
     private final Set<Symbol> usedSymbols = new HashSet<>();
     private int aliasCount;
 
@@ -41,6 +42,7 @@ public final class PlanPrinter {
         this.target = target;
         this.expressions = new ExpressionPrinter(this, target, timeZone);
         this.aggregates = new AggregatePrinter(expressions);
+        this.seriesBlocks = new SeriesBlocks(expressions);
     }
 
     /** Returns a query whose first columns are the outputs of {@code original}. */
@@ -204,6 +206,9 @@ public final class PlanPrinter {
      * lateral join, this keeps the order.
      */
     private SelectBlock expandRows(SelectBlock input, Plan.TableFunction function, boolean isOuter) {
+        if (SeriesBlocks.isComputedInJava(function)) {
+            return seriesBlocks.expandSeries(input, function, (rows, part) -> expandRows(rows, part, isOuter));
+        }
         List<Expression> columns = function.listColumnArrays();
         List<String> arrays = new ArrayList<>(List.of("*"));
         List<String> items = new ArrayList<>(List.of("*"));

@@ -130,11 +130,11 @@ class WorkerFailureTest {
 
     @Test
     void reportsExhaustedHeap() {
-        // The cast is evaluated in Java, on batches of 2,048 arguments of 250 kB.
+        // The cast is evaluated in Java, on one argument of 300 MB.
         WharfException error = catchThrowableOfType(
                 WharfException.class,
                 () -> database.runQuery(
-                        "SELECT sum((repeat(' ', 250000) || i)::numeric) FROM generate_series(1, 3000000) i"));
+                        "SELECT replace(repeat('x', 1000) || i, 'x', repeat(' ', 300000))::numeric FROM generate_series(1, 3000000) i WHERE i = 1"));
         assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY);
         assertThat(error).hasMessage("the heavy query worker process ran out of memory in its heap of 256 MiB");
     }

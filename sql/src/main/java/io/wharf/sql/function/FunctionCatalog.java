@@ -23,6 +23,9 @@ public final class FunctionCatalog {
     /** Ends the name of a function's variant for arrays whose first subscript is 0. */
     public static final String ZERO_BASED_SUFFIX = "_from_zero";
 
+    /** The number of values that {@code wharf_series_block} returns, except at the end of the series. */
+    public static final int SERIES_BLOCK_LENGTH = 256;
+
     /** Raises error 23514 with its argument as the message. SQL text cannot call it. */
     public static final ScalarFunction CHECK_VIOLATION = new ScalarFunction(
             "check violation",

@@ -1,6 +1,7 @@
 package io.wharf.sql.function;
 
 import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
@@ -54,38 +55,63 @@ final class SetFunctions {
         registry.define("generate_subscripts" + FunctionCatalog.ZERO_BASED_SUFFIX + "(anyarray, int4) -> int4[]")
                 .withSql("generate_series(0, CASE WHEN {1} = 1 THEN len({0}) - 1 END)");
         registry.define("generate_series(numeric, numeric, numeric?) -> numeric[]")
-                .withJava(SetFunctions::generateNumerics);
+                .withJava(call -> generateNumerics(call, 1, Integer.MAX_VALUE));
         registry.define("generate_series(T, T, interval) -> T[] for T in timestamp, timestamptz")
                 .withTimeZone()
                 .withSql(TIMESTAMP_SERIES_TEMPLATE)
-                .withJava(call -> generateSeries(
-                        call.getLong(0),
-                        call.getLong(1),
-                        Values.compareValues(call.getInterval(2), new Interval(0, 0, 0)),
-                        timestamp -> Intervals.addToTimestamp(
-                                Intervals.checkFinite(timestamp), call.getInterval(2), call.getCalendarZone(0))));
+                .withJava(call -> generateTimestamps(call, 1, Integer.MAX_VALUE));
+        defineSeriesPart(registry, "wharf_series_block_starts", FunctionCatalog.SERIES_BLOCK_LENGTH, Integer.MAX_VALUE);
+        defineSeriesPart(registry, "wharf_series_block", 1, FunctionCatalog.SERIES_BLOCK_LENGTH);
     }
 
-    private static List<BigDecimal> generateNumerics(Arguments call) {
+    private static void defineSeriesPart(Registry registry, String name, int stride, int maxCount) {
+        registry.define(name + "(numeric, numeric, numeric?) -> numeric[]")
+                .withJava(call -> generateNumerics(call, stride, maxCount));
+        registry.define(name + "(T, T, interval) -> T[] for T in timestamp, timestamptz")
+                .withTimeZone()
+                .withJava(call -> generateTimestamps(call, stride, maxCount));
+    }
+
+    private static List<Long> generateTimestamps(Arguments call, int stride, int maxCount) {
+        return generateSeries(
+                call.getLong(0),
+                call.getLong(1),
+                Values.compareValues(call.getInterval(2), new Interval(0, 0, 0)),
+                timestamp -> Intervals.addToTimestamp(
+                        Intervals.checkFinite(timestamp), call.getInterval(2), call.getCalendarZone(0)),
+                stride,
+                maxCount);
+    }
+
+    private static List<BigDecimal> generateNumerics(Arguments call, int stride, int maxCount) {
         BigDecimal step = call.size() > 2 ? call.getDecimal(2) : BigDecimal.ONE;
-        return generateSeries(call.getDecimal(0), call.getDecimal(1), step.signum(), step::add);
+        return generateSeries(call.getDecimal(0), call.getDecimal(1), step.signum(), step::add, stride, maxCount);
     }
 
-    private static <T> List<T> generateSeries(T start, T stop, int direction, UnaryOperator<T> successor) {
+    /** Returns those of the first {@code maxCount} values whose index is a multiple of {@code stride}. */
+    private static <T> List<T> generateSeries(
+            T start, T stop, int direction, UnaryOperator<T> successor, int stride, int maxCount) {
         if (direction == 0) {
             throw Results.createInvalidParameter("step size cannot equal zero");
         }
         List<T> values = new ArrayList<>();
         long sizeBytes = 0;
+        int index = 0;
         for (T value = start; Values.compareValues(value, stop) * direction <= 0; value = successor.apply(value)) {
-            if (values.size() == MAX_SERIES_LENGTH) {
+            if (index == MAX_SERIES_LENGTH) {
                 throw new WharfException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
                         "a series of numerics or timestamps can have at most " + MAX_SERIES_LENGTH + " values");
             }
-            sizeBytes += ValueSizes.estimateSizeBytes(value);
-            AllocationBudget.checkValueSize(sizeBytes);
-            values.add(value);
+            if (index % stride == 0) {
+                sizeBytes += ValueSizes.estimateSizeBytes(value);
+                AllocationBudget.checkValueSize(sizeBytes);
+                values.add(value);
+            }
+            if (++index == maxCount) {
+                break;
+            }
+            CancellationPoints.reportStep();
         }
         return values;
     }

@@ -1,0 +1,18 @@
+# Wide values and long series ended a query worker
+
+**Found by** model-run testers of clients and of sessions. `format` on 10,000 values of 24 kB, or a result of 1,500 rows of 256
+kB, exhausted a worker's heap of 256 MiB. A series of 10 million numerics got 53200.
+
+**Cause.** The worker copied DuckDB's chunks of 2,048 rows to its heap whole, however wide they were, and built a series as one
+list.
+
+**Fix.** `VectorReader` reads about 1 MiB of a chunk at a time. A Java function stops after 2 MiB of results, and is called again
+for the remaining rows. A series is printed as the starts of its blocks of 256 values, and then each block. An arithmetic formula
+would not do, because calendar steps accumulate their clipping at the end of a month. A single value that exceeds the heap still
+ends the worker.
+
+**Cost.** A series of numerics or timestamps is stepped through twice. DuckDB does not count the results of a function, so those
+of one chunk are limited to 1 GiB.
+
+**Test.** `LargeIntermediateValuesTest`, `WideRowTest.functionsReadWideValues`, and `wide_values.sql` of `DifferentialTest` for
+the offsets of each type.
