@@ -31,7 +31,7 @@ We read these parts of DuckDB 2.0.0's `src/optimizer`, and compared a query for 
 | `empty_result_pullup` | It stops at aggregates and at the preserved side of an outer join |
 | `build_side_probe_side` | It swaps a join's inputs, kind and comparisons together |
 | `grouping_sets` | It derives a set from a superset only for combinable aggregates without DISTINCT or ORDER BY. Empty input and repeated sets were right |
-| `join_order` | It reorders inner, left, semi and anti joins under conflict rules, which do not reassociate outer joins. We did not read its enumerator. 3,900 generated join trees with subqueries were right |
+| `join_order` | It reorders inner, left, semi and anti joins under conflict rules, which do not reassociate outer joins. Its exact and greedy enumerators admit a pair only through the same check of those rules, a failed search keeps the original tree, and an outer join that is lost or repeated is an internal error, not a wrong plan. It would lift a filter from directly below a limit, but a SELECT always has a projection between them. 3,900 generated join trees with subqueries were right, and so were 892 of up to 16 tables with conditions that accept NULL |
 | `unused_columns` | It keeps all columns of DISTINCT and set operations. It replaces the right key of an inner join by the left, except for floats; a join of equal intervals such as `1 mon` and `30 days` was right |
 | `column_lifetime` | It only drops columns after their last use, with the same exceptions |
 

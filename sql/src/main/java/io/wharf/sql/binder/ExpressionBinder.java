@@ -68,7 +68,11 @@ final class ExpressionBinder {
     Expression bind(ExpressionSyntax syntax) {
         context.enterNode();
         try {
-            return bindNode(syntax);
+            Expression expression = bindNode(syntax);
+            if (!context.isInStoredText()) {
+                context.getCollations().checkOperands(expression);
+            }
+            return expression;
         } catch (WharfException error) {
             throw context.locateError(error, syntax.offset());
         } finally {

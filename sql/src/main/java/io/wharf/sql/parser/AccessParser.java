@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Parses the statements that change roles and privileges. */
 final class AccessParser {
     private static final Set<String> ROLE_KEYWORDS = Set.of("role", "user", "group");
+    private static final Set<String> UNSUPPORTED_OBJECT_KINDS =
+            Keywords.splitWords("domain foreign language large parameter routine tablespace type");
     private static final Set<String> IMPLIED_ROLE_OPTIONS =
             Set.of("inherit", "nocreaterole", "noreplication", "nobypassrls", "encrypted");
 
@@ -47,6 +49,8 @@ final class AccessParser {
             return new AccessCommand.CreateRole(tokens.parseName(), parseRoleOptions(canLogin));
         } else if (tokens.accept("alter")) {
             tokens.next();
+            tokens.rejectFeature(
+                    "ALTER ROLE without the name of a role", "all", "current_user", "current_role", "session_user");
             return new AccessCommand.AlterRole(tokens.parseName(), parseRoleOptions(null));
         } else if (tokens.accept("drop")) {
             tokens.next();
@@ -91,6 +95,7 @@ final class AccessParser {
         boolean requiresView = tokens.accept("alter", "view");
         if (requiresView || tokens.accept("alter", "table")) {
             boolean ifExists = tokens.accept("if", "exists");
+            tokens.rejectFeature("a tablespace", "all");
             tokens.accept("only");
             List<String> name = tokens.parseQualifiedName().parts();
             if (tokens.accept("owner", "to")) {
@@ -158,6 +163,12 @@ final class AccessParser {
             return new AccessCommand.ChangeGroupPrivileges(parseChange(grant, names), groupNames);
         }
         tokens.rejectFeature("a privilege on this kind of object", "all", "sequence", "function", "procedure");
+        boolean namesObjectKind = tokens.peek().matchesAny(UNSUPPORTED_OBJECT_KINDS)
+                && tokens.peek(1).isLabel()
+                && !tokens.peek(1).matches(grant ? "to" : "from");
+        if (namesObjectKind) {
+            throw tokens.createUnsupported("a privilege on this kind of object");
+        }
         tokens.accept("table");
         List<List<String>> relationNames =
                 tokens.parseList(() -> tokens.parseQualifiedName().parts());
@@ -167,6 +178,9 @@ final class AccessParser {
     /** Returns the names of privileges or roles; none for ALL PRIVILEGES. */
     private List<String> parseGrantedNames() {
         tokens.rejectFeature("the grant or admin option", "grant");
+        if (tokens.peek(1).matches("option")) {
+            throw tokens.createUnsupported("revoking an option of a membership");
+        }
         boolean allPrivileges = tokens.accept("all", "privileges") || tokens.accept("all");
         List<String> names = allPrivileges ? List.of() : tokens.parseList(tokens::parseLabel);
         tokens.rejectFeature("a privilege on columns", "(");
@@ -190,7 +204,10 @@ final class AccessParser {
 
     private List<String> parseGrantees(boolean grant) {
         tokens.expect(grant ? "to" : "from");
-        List<String> names = tokens.parseList(this::parseRoleName);
+        List<String> names = tokens.parseList(() -> {
+            tokens.accept("group");
+            return parseRoleName();
+        });
         tokens.rejectFeature("the grant or admin option", "with", "granted");
         if (!grant) {
             tokens.acceptAny("cascade", "restrict");

@@ -37,6 +37,9 @@ final class CallParser {
         tokens.rejectFeature(keyword.text(), "current_time", "system_user");
         if (keyword.matchesAny(CALLS_WITHOUT_PARENTHESES)) {
             tokens.next();
+            if (tokens.isAt("(", ")") && !keyword.matches("current_schema")) {
+                tokens.rejectLegacySyntax();
+            }
             boolean hasArguments = !tokens.accept("(", ")") && tokens.isAt("(");
             return FunctionCall.of(
                     keyword.text(),
@@ -45,6 +48,9 @@ final class CallParser {
         }
         if (keyword.matchesAny(UNSUPPORTED_CALLS) && tokens.peek(1).matches("(")) {
             throw tokens.createUnsupported("function " + keyword.text());
+        }
+        if (tokens.isAt("collation", "for")) {
+            throw tokens.createUnsupported("COLLATION FOR");
         }
         ExpressionSyntax call;
         if (tokens.accept("extract", "(")) {
@@ -66,6 +72,13 @@ final class CallParser {
         }
         tokens.expect(")");
         return call;
+    }
+
+    /** Returns whether a call follows whose name is a reserved word. */
+    boolean isAtReservedCall() {
+        return tokens.peek().matchesAny(CALLS_WITHOUT_PARENTHESES)
+                || tokens.isAt("cast", "(")
+                || tokens.isAt("collation", "for");
     }
 
     private List<ExpressionSyntax> parseKeywordArguments(String... separators) {
@@ -114,6 +127,9 @@ final class CallParser {
         boolean distinct = !star && !tokens.accept("all") && tokens.accept("distinct");
         List<ExpressionSyntax> arguments =
                 star || (!distinct && tokens.isAt(")")) ? List.of() : tokens.parseList(this::parseArgument);
+        if (name.toString().equals("json")) {
+            tokens.rejectFeature("an option of JSON()", "format", "with", "without");
+        }
         List<SortItem> orderBy = queries.parseOrderBy();
         tokens.expect(")");
         boolean withinGroup = orderBy.isEmpty() && tokens.accept("within", "group");

@@ -29,7 +29,8 @@ final class ExpressionParser {
         EXPONENT,
         TIME_ZONE,
         COLLATE,
-        SIGN;
+        SIGN,
+        CAST;
 
         boolean isTighterThan(Precedence other) {
             return compareTo(other) > 0;
@@ -43,10 +44,22 @@ final class ExpressionParser {
     private final QueryParser queries;
     private final OperandParser operands;
 
+    /** Whether the keyword operators that could also begin a column constraint end the expression. */
+    private final boolean isColumnDefault;
+
     ExpressionParser(TokenStream tokens, QueryParser queries) {
         this.tokens = tokens;
         this.queries = queries;
         this.operands = new OperandParser(tokens, this, queries);
+        this.isColumnDefault = false;
+    }
+
+    /** Creates the parser of a column's default, whose parenthesized parts {@code general} parses. */
+    private ExpressionParser(ExpressionParser general) {
+        this.tokens = general.tokens;
+        this.queries = general.queries;
+        this.operands = general.operands;
+        this.isColumnDefault = true;
     }
 
     ExpressionSyntax parseExpression() {
@@ -65,7 +78,7 @@ final class ExpressionParser {
 
     /** Parses the expression of a DEFAULT clause, which may be followed by COLLATE or NOT NULL. */
     ExpressionSyntax parseDefault() {
-        return parseTighterThan(Precedence.IS);
+        return new ExpressionParser(this).parseTighterThan(Precedence.NONE);
     }
 
     /** Parses {@code keyword expression} if it follows. */
@@ -96,6 +109,10 @@ final class ExpressionParser {
             };
         }
         if (token.kind() != TokenKind.WORD) {
+            // An operand takes its own casts, so this one follows a construct such as IN (...) or IS NULL.
+            return token.matches("::") ? Precedence.CAST : Precedence.NONE;
+        }
+        if (isColumnDefault && !token.matches("operator") && !token.matches("at") && !isAtDistinctTest()) {
             return Precedence.NONE;
         }
         return switch (token.text()) {
@@ -113,6 +130,18 @@ final class ExpressionParser {
             case "collate" -> Precedence.COLLATE;
             default -> Precedence.NONE;
         };
+    }
+
+    private boolean isAtDistinctTest() {
+        return tokens.isAt("is", "distinct")
+                || (tokens.isAt("is", "not") && tokens.peek(2).matches("distinct"));
+    }
+
+    /** Rejects a following operator of {@code precedence}, whose operators are not associative. */
+    private void rejectChaining(Precedence precedence) {
+        if (peekPrecedence() == precedence) {
+            tokens.rejectLegacySyntax();
+        }
     }
 
     private ExpressionSyntax parsePrefix() {
@@ -159,6 +188,10 @@ final class ExpressionParser {
         int offset = tokens.getOffset();
         return switch (precedence) {
             case OR, AND -> parseLogical(left, precedence, offset);
+            case CAST -> {
+                tokens.expect("::");
+                yield new TypeParser(tokens).parseCastTarget(left, offset);
+            }
             case IS -> parseTest(left, offset);
             case PREDICATE -> parsePredicate(left, offset);
             case TIME_ZONE -> {
@@ -194,6 +227,9 @@ final class ExpressionParser {
         }
         if (precedence == Precedence.COMPARISON && peekPrecedence() == precedence) {
             throw tokens.createSyntaxError();
+        }
+        if (precedence == Precedence.PREDICATE) {
+            rejectChaining(precedence);
         }
         return new Operator(symbol, left, right, offset);
     }
@@ -231,10 +267,12 @@ final class ExpressionParser {
                 "nfkc",
                 "nfkd");
         tokens.expect("distinct", "from");
+        ExpressionSyntax right = parseTighterThan(Precedence.IS);
+        rejectChaining(Precedence.IS);
         return new Operator(
                 negated ? ExpressionSyntax.IS_NOT_DISTINCT_FROM : ExpressionSyntax.IS_DISTINCT_FROM,
                 operand,
-                parseTighterThan(Precedence.IS),
+                right,
                 offset);
     }
 
@@ -250,6 +288,7 @@ final class ExpressionParser {
                 ExpressionSyntax pattern = parseArithmetic();
                 List<ExpressionSyntax> arguments =
                         tokens.accept("escape") ? List.of(pattern, parseArithmetic()) : List.of(pattern);
+                rejectChaining(Precedence.PREDICATE);
                 yield new Operator(
                         negation + "~", operand, FunctionCall.of("similar_to_escape", offset, arguments), offset);
             }
@@ -274,6 +313,7 @@ final class ExpressionParser {
         ExpressionSyntax first = parseTighterThan(Precedence.IS);
         tokens.expect("and");
         ExpressionSyntax second = parseArithmetic();
+        rejectChaining(Precedence.PREDICATE);
         ExpressionSyntax test = createRangeTest(operand, first, second, negated, offset);
         return symmetric
                 ? new Logical(negated, List.of(test, createRangeTest(operand, second, first, negated, offset)), offset)

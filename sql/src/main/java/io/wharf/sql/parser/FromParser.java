@@ -34,7 +34,9 @@ final class FromParser {
 
     /** Parses a table name. ONLY and {@code *} have no effect, because tables have no children. */
     QualifiedName parseTableName() {
-        tokens.accept("only");
+        if (tokens.accept("only") && tokens.isAt("(")) {
+            return tokens.parseParenthesized(tokens::parseQualifiedName);
+        }
         QualifiedName name = tokens.parseQualifiedName();
         tokens.accept("*");
         return name;
@@ -108,9 +110,13 @@ final class FromParser {
         if (tokens.isAt("rows", "from") || tokens.isAt("json_table", "(") || tokens.isAt("xmltable", "(")) {
             throw tokens.createUnsupported("ROWS FROM, JSON_TABLE or XMLTABLE");
         }
+        CallParser calls = new CallParser(tokens, expressions, queries);
+        if (calls.isAtReservedCall()) {
+            throw tokens.createUnsupported(tokens.peek().text() + " in FROM");
+        }
         QualifiedName name = parseTableName();
         if (tokens.isAt("(")) {
-            ExpressionSyntax.FunctionCall call = new CallParser(tokens, expressions, queries).parseCall(name);
+            ExpressionSyntax.FunctionCall call = calls.parseCall(name);
             return new TableSyntax.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
         }
         TableSyntax table =

@@ -48,6 +48,7 @@ final class IndexParser {
         String operatorClass = tokens.peek().isIdentifier() && !tokens.isAt("nulls")
                 ? tokens.parseQualifiedName().getLastPart()
                 : "";
+        tokens.rejectFeature("a parameter of an operator class", "(");
         boolean descending = !tokens.accept("asc") && tokens.accept("desc");
         return new SchemaSyntax.IndexKey(value, operatorClass, descending, queries.parseNullsFirst(descending));
     }

@@ -363,8 +363,11 @@ final class Lexer {
             skipFractionAndExponent();
         }
         rejectTrailingWord("trailing junk after numeric literal");
-        if (index == digitsOffset || index - digitsOffset > MAX_NUMBER_LENGTH) {
+        if (index == digitsOffset) {
             throw createError("invalid numeric literal");
+        } else if (index - digitsOffset > MAX_NUMBER_LENGTH) {
+            throw WharfException.createUnsupported(
+                    "a numeric literal of more than " + MAX_NUMBER_LENGTH + " characters");
         }
         String digits = source.substring(digitsOffset, index).replace("_", "");
         if (index != integerEndOffset) {

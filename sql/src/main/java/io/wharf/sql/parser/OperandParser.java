@@ -28,7 +28,14 @@ final class OperandParser {
     }
 
     ExpressionSyntax parseOperand() {
+        boolean isParenthesized = tokens.isAt("(");
         ExpressionSyntax operand = parsePrimary();
+        if (tokens.isAt("[")
+                && !isParenthesized
+                && !(operand instanceof ExpressionSyntax.ColumnReference
+                        || operand instanceof ExpressionSyntax.ParameterReference)) {
+            tokens.rejectLegacySyntax();
+        }
         while (true) {
             int offset = tokens.getOffset();
             if (tokens.accept("::")) {

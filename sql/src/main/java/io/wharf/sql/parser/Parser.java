@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.StatementSyntax.UtilityStatement;
 import io.wharf.sql.command.Command;
@@ -56,10 +57,12 @@ public final class Parser {
         return statements;
     }
 
+    /** Parses the query of a stored definition. */
     public static QuerySyntax parseQuery(String sql) {
         return parseWhole(sql, parser -> parser.queries.parseQuery());
     }
 
+    /** Parses the expression of a stored definition. */
     public static ExpressionSyntax parseExpression(String sql) {
         return parseWhole(sql, parser -> parser.queries.getExpressionParser().parseExpression());
     }
@@ -81,6 +84,7 @@ public final class Parser {
 
     private static <T> T parseWhole(String sql, Function<Parser, T> rule) {
         Parser parser = new Parser(sql);
+        parser.tokens.markAsStoredText();
         T result = rule.apply(parser);
         if (parser.tokens.peek().kind() != TokenKind.END) {
             throw parser.tokens.createSyntaxError();
@@ -139,7 +143,11 @@ public final class Parser {
             }
         }
         tokens.rejectFeature("EXPLAIN of this statement", "create", "execute", "declare");
-        return new StatementSyntax.ExplainStatement(new WriteParser(tokens, queries).parseWriteOrQuery(), analyze);
+        StatementSyntax statement = queries.applyIntoClause(new WriteParser(tokens, queries).parseWriteOrQuery());
+        if (statement instanceof SchemaSyntax) {
+            throw tokens.createUnsupported("EXPLAIN of SELECT INTO");
+        }
+        return new StatementSyntax.ExplainStatement(statement, analyze);
     }
 
     private StatementSyntax parsePrepare() {

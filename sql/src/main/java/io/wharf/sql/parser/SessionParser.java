@@ -78,7 +78,9 @@ final class SessionParser {
     }
 
     private String parseHousekeepingTarget() {
+        tokens.accept("only");
         String tableName = quoteNames(tokens.parseQualifiedName().parts(), ".");
+        tokens.accept("*");
         String selectList = "1";
         if (tokens.accept("(")) {
             selectList = quoteNames(tokens.parseList(tokens::parseName), ", ");
@@ -150,6 +152,9 @@ final class SessionParser {
             return new Command.SetTransaction(parseTransactionMode(), false);
         }
         tokens.rejectFeature("SET CONSTRAINTS, ROLE or SESSION AUTHORIZATION", "constraints", "role", "session");
+        if (tokens.isAt("xml", "option")) {
+            throw tokens.createUnsupported("SET XML OPTION");
+        }
         String name;
         if (tokens.accept("time", "zone")) {
             name = "timezone";
@@ -161,6 +166,7 @@ final class SessionParser {
             name = tokens.next().matches("schema") ? "search_path" : "client_encoding";
         } else {
             name = parseSettingName();
+            tokens.rejectFeature("SET FROM CURRENT", "from");
             tokens.expect(tokens.isAt("to") ? "to" : "=");
         }
         return new Command.SetSetting(

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
+import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the columns and constraints of CREATE TABLE and the actions of ALTER TABLE. */
@@ -85,8 +87,11 @@ final class TableElementParser {
     }
 
     private void rejectConstraintOptions() {
-        if (tokens.isAt("no", "inherit") || tokens.isAt("not", "enforced") || tokens.isAt("enforced")) {
-            throw tokens.createUnsupported("NO INHERIT, ENFORCED or NOT ENFORCED on a constraint");
+        if (tokens.isAt("no", "inherit")
+                || tokens.isAt("not", "enforced")
+                || tokens.isAt("enforced")
+                || tokens.isAt("not", "valid")) {
+            throw tokens.createUnsupported("NO INHERIT, NOT VALID, ENFORCED or NOT ENFORCED on a constraint");
         }
     }
 
@@ -106,7 +111,11 @@ final class TableElementParser {
         tokens.rejectFeature("NOT NULL as a table constraint", "not");
         tokens.expect("primary", "key");
         tokens.rejectFeature("PRIMARY KEY USING INDEX", "using");
-        List<Identifier> columnNames = tokens.parseParenthesizedList(tokens::parseIdentifier);
+        List<Identifier> columnNames = tokens.parseParenthesizedList(() -> {
+            Identifier column = tokens.parseIdentifier();
+            tokens.rejectFeature("WITHOUT OVERLAPS", "without");
+            return column;
+        });
         parseConstraintSuffix();
         return new SchemaSyntax.PrimaryKeyElement(name, columnNames, offset);
     }
@@ -134,6 +143,13 @@ final class TableElementParser {
                 identity = new IdentityParser(tokens).parseIdentityClause();
             } else if (tokens.accept("not", "null")) {
                 rejectConstraintOptions();
+                if (notNullName != null && constraintName != null && !notNullName.equals(constraintName)) {
+                    throw tokens.createError(
+                            SqlState.INVALID_TABLE_DEFINITION,
+                            "conflicting not-null constraint names \"%s\" and \"%s\""
+                                    .formatted(notNullName, constraintName),
+                            offset);
+                }
                 notNull = true;
                 notNullName = notNullName == null ? constraintName : notNullName;
             } else if (tokens.accept("null")) {
@@ -147,7 +163,7 @@ final class TableElementParser {
                             "multiple default values specified for column \"" + name.name() + "\"",
                             offset);
                 }
-                defaultClause = parseDefault();
+                defaultClause = parseDefault(expressions::parseDefault);
             } else {
                 tokens.expect("primary", "key");
                 parseConstraintSuffix();
@@ -185,9 +201,9 @@ final class TableElementParser {
         return Collations.isAscii(name);
     }
 
-    private SchemaSyntax.SourceExpression parseDefault() {
+    private SchemaSyntax.SourceExpression parseDefault(Supplier<ExpressionSyntax> parser) {
         int offset = tokens.getOffset();
-        return new SchemaSyntax.SourceExpression(expressions.parseDefault(), tokens.getTextSince(offset), offset);
+        return new SchemaSyntax.SourceExpression(parser.get(), tokens.getTextSince(offset), offset);
     }
 
     List<SchemaSyntax.Alteration> parseAlterations() {
@@ -242,7 +258,7 @@ final class TableElementParser {
             return new SchemaSyntax.SetType(
                     columnName, type, hasAsciiCollation, tokens.accept("using") ? expressions.parseExpression() : null);
         } else if (tokens.accept("set", "default")) {
-            return new SchemaSyntax.SetDefault(columnName, parseDefault());
+            return new SchemaSyntax.SetDefault(columnName, parseDefault(expressions::parseExpression));
         } else if (tokens.accept("drop", "default")) {
             return new SchemaSyntax.SetDefault(columnName, null);
         } else if (tokens.accept("set", "not", "null")) {

@@ -19,6 +19,7 @@ final class TokenStream {
     private final Lexer lexer;
     private int index;
     private int nestingDepth;
+    private boolean isStoredText;
 
     TokenStream(String source) {
         this(source, 0, source.length());
@@ -205,6 +206,18 @@ final class TokenStream {
             case DECIMAL, STRING, WORD, QUOTED_IDENTIFIER -> sign + next().text();
             default -> throw createSyntaxError();
         };
+    }
+
+    /** Permits the syntax that {@link #rejectLegacySyntax} rejects, which definitions of earlier releases may have. */
+    void markAsStoredText() {
+        isStoredText = true;
+    }
+
+    /** Throws a syntax error at the next token, unless the source is a stored definition. */
+    void rejectLegacySyntax() {
+        if (!isStoredText) {
+            throw createSyntaxError();
+        }
     }
 
     boolean isNested() {

@@ -163,10 +163,15 @@ final class TypeParser {
     }
 
     private List<Long> parseModifiers() {
-        return tokens.isAt("(")
-                ? tokens.parseParenthesizedList(() -> (tokens.accept("-") ? -1 : 1)
-                        * tokens.expectKind(TokenKind.INTEGER).number())
-                : List.of();
+        return tokens.isAt("(") ? tokens.parseParenthesizedList(this::parseModifier) : List.of();
+    }
+
+    private long parseModifier() {
+        if (tokens.peek().kind() == TokenKind.STRING || tokens.isAt("(")) {
+            throw tokens.createUnsupported("a type modifier that is not an integer literal");
+        }
+        return (tokens.accept("-") ? -1 : 1)
+                * tokens.expectKind(TokenKind.INTEGER).number();
     }
 
     private SqlType selectFloatType(List<Long> modifiers, int offset) {

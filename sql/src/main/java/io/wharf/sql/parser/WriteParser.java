@@ -117,7 +117,9 @@ final class WriteParser {
         int offset = tokens.getOffset();
         tokens.expect("on", "conflict");
         String constraintName = tokens.accept("on", "constraint") ? tokens.parseName() : null;
-        List<Identifier> columnNames = constraintName == null ? tokens.parseOptionalColumnNames() : List.of();
+        List<Identifier> columnNames = constraintName == null && tokens.isAt("(")
+                ? tokens.parseParenthesizedList(this::parseConflictColumn)
+                : List.of();
         tokens.rejectFeature("an index predicate in ON CONFLICT", "where");
         tokens.expect("do");
         if (tokens.accept("nothing")) {
@@ -132,6 +134,15 @@ final class WriteParser {
                     .withHint("For example, ON CONFLICT (column_name).");
         }
         return new WriteSyntax.OnConflict(columnNames, constraintName, parseSetClauses(), parseWhere());
+    }
+
+    private Identifier parseConflictColumn() {
+        if (tokens.isAt("(")
+                || tokens.peek(1).matches("(")
+                || (tokens.peek().isIdentifier() && tokens.peek(1).isLabel())) {
+            throw tokens.createUnsupported("an expression, collation or operator class in the target of ON CONFLICT");
+        }
+        return tokens.parseIdentifier();
     }
 
     private List<SetClause> parseSetClauses() {
@@ -163,6 +174,9 @@ final class WriteParser {
                         "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression",
                         value.offset());
         };
+        if (fields.stream().anyMatch(ExpressionSyntax.Star.class::isInstance)) {
+            throw tokens.createUnsupported("a whole-row reference outside a JSON function");
+        }
         if (fields.size() != columns.size()) {
             throw tokens.createError(
                     SqlState.SYNTAX_ERROR, "number of columns does not match number of values", value.offset());
