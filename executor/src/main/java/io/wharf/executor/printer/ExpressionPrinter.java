@@ -17,6 +17,7 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -162,9 +163,10 @@ final class ExpressionPrinter {
     private String printShortCircuit(List<Expression> operands, boolean isConjunction) {
         String operator = isConjunction ? " AND " : " OR ";
         String decidingValue = isConjunction ? "FALSE" : "TRUE";
-        List<String> items = operands.stream()
-                .map(operand -> isolateIfVolatile(operand, printExpression(operand)))
-                .toList();
+        List<String> items = new ArrayList<>();
+        for (Expression operand : operands) {
+            items.add(isolateIfVolatile(operand, items.isEmpty() ? printExpression(operand) : printBranch(operand)));
+        }
         String sql = items.isEmpty() ? "(NOT " + decidingValue + ")" : "(" + String.join(operator, items) + ")";
         int guardCount = (int) Math.min(
                 operands.size() - 1,
@@ -206,8 +208,14 @@ final class ExpressionPrinter {
 
     /** DuckDB runs a subquery for all rows, so in a branch the check of its row count is deferred to the rows that use it. */
     private String printScalarSubquery(Plan query) {
-        boolean defersCheck = !Plans.hasAtMostOneRow(query) && (isInBranch || !isEqualityLookup(query));
         String sql = "(" + plans.printQuery(query) + ")";
+        if (Plans.hasAtMostOneRow(query)) {
+            return sql;
+        }
+        // An uncorrelated subquery runs even if there is no outer row.
+        boolean defersCheck = isInBranch
+                || !isEqualityLookup(query)
+                || Plans.getFreeSymbols(query).isEmpty();
         return defersCheck ? printOnlyElement("ARRAY" + sql) : sql;
     }
 
@@ -279,7 +287,10 @@ final class ExpressionPrinter {
         StringBuilder sql = new StringBuilder(mayReduceToNullString(conditional) ? "greatest(CASE" : "(CASE");
         for (Expression.When when : conditional.whens()) {
             sql.append(" WHEN ")
-                    .append(printExpression(when.condition()))
+                    .append(
+                            when.equals(conditional.whens().getFirst())
+                                    ? printExpression(when.condition())
+                                    : printBranch(when.condition()))
                     .append(" THEN ")
                     .append(printBranch(when.result()));
         }

@@ -2,6 +2,7 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -111,9 +112,16 @@ final class JoinLowering {
                 true);
     }
 
-    /** Replaces each subquery that reads at most one input by a column of that input. */
+    /** Replaces each subquery that reads at most one input, with the expressions that guard it, by a column of that input. */
     private Expression extractSubqueries(Expression expression) {
-        if (Expressions.getSubquery(expression) != null) {
+        boolean isConditional = expression instanceof Expression.Case
+                || expression instanceof Expression.Coalesce
+                || expression instanceof Expression.And
+                || expression instanceof Expression.Or;
+        if (Expressions.getSubquery(expression) != null
+                || (isConditional
+                        && hasSubquery(expression)
+                        && Expressions.getVolatility(expression) != Volatility.VOLATILE)) {
             boolean readsLeft = readsInput(expression, join.left());
             if (!readsLeft || !readsInput(expression, join.right())) {
                 Symbol value = createSymbol.apply(expression.type());

@@ -1,5 +1,6 @@
 package io.wharf.executor.printer;
 
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -21,7 +22,8 @@ final class OuterReferences {
 
     static Plan rewritePlan(Plan plan) {
         return Plans.rewrite(
-                Plans.rewriteExpressions(plan, part -> Expressions.mapSubquery(part, OuterReferences::wrapReferences)),
+                Plans.rewriteExpressions(
+                        plan, part -> Expressions.mapSubquery(part, query -> wrapReferences(part, query))),
                 node -> node instanceof Plan.Join join && join.lateral()
                         ? new Plan.Join(join.kind(), join.left(), wrapLateralInput(join), join.condition(), true)
                         : node);
@@ -29,11 +31,23 @@ final class OuterReferences {
 
     /** The condition of a lateral join is printed as a filter inside its right input. */
     private static Plan wrapLateralInput(Plan.Join join) {
-        return isSupported(new Plan.Filter(join.right(), join.condition())) ? join.right() : wrapAll(join.right());
+        return isSupported(new Plan.Filter(join.right(), join.condition())) && !canFailOnMatchedRows(join.right())
+                ? join.right()
+                : wrapAll(join.right());
     }
 
-    private static Plan wrapReferences(Plan query) {
-        return isSupported(query) ? query : wrapAll(query);
+    private static Plan wrapReferences(Expression subquery, Plan query) {
+        boolean isJoin = subquery instanceof Expression.Exists;
+        return isSupported(query) && (isJoin || !canFailOnMatchedRows(query)) ? query : wrapAll(query);
+    }
+
+    /** Without the join, DuckDB would evaluate such an expression on the rows that match no outer row too. */
+    private static boolean canFailOnMatchedRows(Plan query) {
+        return Plans.containsNode(
+                query,
+                node -> !Plans.getInputs(node).isEmpty()
+                        && Plans.getExpressions(node).stream().anyMatch(Fallibility::canFail)
+                        && !Plans.getFreeSymbols(node).isEmpty());
     }
 
     private static Plan wrapAll(Plan query) {

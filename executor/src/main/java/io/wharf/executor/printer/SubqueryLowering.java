@@ -32,8 +32,11 @@ final class SubqueryLowering {
     private SubqueryLowering() {}
 
     static Plan rewritePlan(Plan original) {
-        Plan plan = removeUnusedSubqueries(original);
         SubqueryLowering lowering = new SubqueryLowering();
+        Plan joined = Plans.rewrite(
+                removeUnusedSubqueries(original),
+                node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, lowering::createSymbol) : node);
+        Plan plan = GuardLowering.rewritePlan(joined, lowering::createSymbol);
         Plans.forEachNode(plan, node -> {
             if (node instanceof Plan.With with) {
                 for (Plan.CommonTable table : with.tables()) {
@@ -43,11 +46,10 @@ final class SubqueryLowering {
                 }
             }
         });
-        Plan joined = Plans.rewrite(
-                plan,
-                node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, lowering::createSymbol) : node);
+        Plan reduced = Plans.rewriteExpressions(
+                plan, part -> ExistsLowering.lowerExists(part, lowering::isCorrelated, lowering::createSymbol));
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
-        Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(joined), lowering::lowerArray);
+        Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(reduced), lowering::lowerArray);
         return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);
     }
 

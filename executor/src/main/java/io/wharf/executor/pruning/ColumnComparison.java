@@ -18,7 +18,7 @@ public record ColumnComparison(Expression operand, ComparisonOperator operator, 
         if (isRowIndependent(scan, right)) {
             return new ColumnComparison(left, operator, right);
         }
-        return isRowIndependent(scan, left) ? new ColumnComparison(right, reverseOperator(operator), left) : null;
+        return isRowIndependent(scan, left) ? new ColumnComparison(right, operator.reverseOperands(), left) : null;
     }
 
     public static boolean isRowIndependent(Plan.TableScan scan, Expression value) {
@@ -32,15 +32,5 @@ public record ColumnComparison(Expression operand, ComparisonOperator operator, 
         return operator != ComparisonOperator.NOT_EQUAL
                 && operator != ComparisonOperator.DISTINCT
                 && operator != ComparisonOperator.NOT_DISTINCT;
-    }
-
-    private static ComparisonOperator reverseOperator(ComparisonOperator operator) {
-        return switch (operator) {
-            case LESS -> ComparisonOperator.GREATER;
-            case LESS_OR_EQUAL -> ComparisonOperator.GREATER_OR_EQUAL;
-            case GREATER -> ComparisonOperator.LESS;
-            case GREATER_OR_EQUAL -> ComparisonOperator.LESS_OR_EQUAL;
-            case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> operator;
-        };
     }
 }

@@ -130,6 +130,14 @@ public final class EvaluationBarriers {
                         project.assignments());
             }
         }
+        List<Expression> joinConjuncts = listConjunctsUpToCorrelationKey(input, conjuncts);
+        if (joinConjuncts.size() < conjuncts.size()) {
+            return applyInOrder(
+                    applyInOrder(input, joinConjuncts),
+                    conjuncts.stream()
+                            .filter(conjunct -> !joinConjuncts.contains(conjunct))
+                            .toList());
+        }
         Plan result = addFilter(
                 input,
                 conjuncts.stream()
@@ -153,6 +161,35 @@ public final class EvaluationBarriers {
             pending = pending.subList(count, pending.size());
         }
         return result;
+    }
+
+    /**
+     * If only a fallible equality joins {@code input} with the outer rows, returns it and the uncorrelated conjuncts that
+     * precede it; otherwise all {@code conjuncts}. Any other correlated conjunct below its barrier would be a cross product.
+     */
+    private List<Expression> listConjunctsUpToCorrelationKey(Plan input, List<Expression> conjuncts) {
+        List<Expression> keys = conjuncts.stream()
+                .filter(conjunct -> conjunct instanceof Expression.Comparison(var operator, var left, var right)
+                        && operator == ComparisonOperator.EQUAL
+                        && (isCorrelationKey(left, right, input) || isCorrelationKey(right, left, input)))
+                .toList();
+        if (keys.isEmpty()
+                || !keys.stream().allMatch(key -> exposesOutputs(key, input))
+                || !Plans.getFreeSymbols(input).isEmpty()) {
+            return conjuncts;
+        }
+        return conjuncts.subList(0, conjuncts.indexOf(keys.getFirst()) + 1).stream()
+                .filter(conjunct -> conjunct.equals(keys.getFirst())
+                        || input.outputs().containsAll(Expressions.getReferencedSymbols(conjunct)))
+                .toList();
+    }
+
+    private static boolean isCorrelationKey(Expression inner, Expression outer, Plan input) {
+        Set<Symbol> outerSymbols = Expressions.getReferencedSymbols(outer);
+        return !outerSymbols.isEmpty()
+                && Collections.disjoint(outerSymbols, input.outputs())
+                && !Expressions.getReferencedSymbols(inner).isEmpty()
+                && isLocalTo(inner, input);
     }
 
     /** Below a barrier, {@code project} would compute a fallible output for rows that one of {@code conjuncts} removes. */
@@ -241,7 +278,8 @@ public final class EvaluationBarriers {
 
     /**
      * Makes {@code conjunct} depend on the earlier conjuncts {@code guards}, unless it is needed as a join key. An
-     * inequality is one only if it cannot reject ordinary values, because DuckDB computes keys for all input rows.
+     * inequality is one only if no equality precedes it and it cannot reject ordinary values, because DuckDB computes keys
+     * for all input rows.
      */
     private Expression guardJoinConjunct(Expression conjunct, List<Expression> guards, Plan.Join join) {
         boolean isJoinKey = conjunct instanceof Expression.Comparison(var operator, var left, var right)
@@ -249,7 +287,7 @@ public final class EvaluationBarriers {
                 && !Expressions.getReferencedSymbols(right).isEmpty()
                 && (operator == ComparisonOperator.EQUAL
                         || operator == ComparisonOperator.NOT_DISTINCT
-                        || !Expressions.mayRejectInput(conjunct));
+                        || (!Expressions.mayRejectInput(conjunct) && !hasEqualityKey(guards, join)));
         List<Expression> operands = new ArrayList<>(
                 guards.stream().filter(guard -> isLocalTo(guard, join)).toList());
         if (operands.isEmpty() || isJoinKey || !isLocalTo(conjunct, join) || !exposesOutputs(conjunct, join)) {
@@ -257,6 +295,18 @@ public final class EvaluationBarriers {
         }
         operands.add(conjunct);
         return ConditionOrder.createOrderedConjunction(operands);
+    }
+
+    /** Returns whether {@code join} has two relations, which one of {@code conjuncts} joins by an equality. */
+    private static boolean hasEqualityKey(List<Expression> conjuncts, Plan.Join join) {
+        return Plans.getInputs(join).stream().noneMatch(Plan.Join.class::isInstance)
+                && conjuncts.stream()
+                        .anyMatch(
+                                conjunct -> conjunct instanceof Expression.Comparison(var operator, var left, var right)
+                                        && operator == ComparisonOperator.EQUAL
+                                        && isLocalTo(conjunct, join)
+                                        && (isCorrelationKey(left, right, join.left())
+                                                || isCorrelationKey(right, left, join.left())));
     }
 
     /** Puts a barrier on each relation in the join tree {@code plan} that has one of {@code exposedSymbols}. */

@@ -69,6 +69,15 @@ public final class Fallibility {
         return Expressions.anyMatch(expression, Fallibility::isFallibleNode);
     }
 
+    /** Returns whether an expression, a set-returning function or a computed row count in {@code query} can raise an error. */
+    public static boolean canQueryFail(Plan query) {
+        return Plans.containsNode(
+                query,
+                node -> ((node instanceof Plan.TableFunction || node instanceof Plan.Limit)
+                                && !Plans.getReferencedSymbols(node).isEmpty())
+                        || Plans.getExpressions(node).stream().anyMatch(Fallibility::canFail));
+    }
+
     /**
      * Returns whether {@code expression} fails for no row, not even at the limits of a type, provided that the parts that
      * this adds to {@code constants} do not fail. Those are repeatable and read no column.
@@ -180,7 +189,10 @@ public final class Fallibility {
         if (subquery != null) {
             Set<Symbol> outerSymbols = Plans.getFreeSymbols(subquery);
             if (!outerSymbols.isEmpty()) {
-                outerSymbols.retainAll(findSymbolsExposedInside(subquery));
+                // The outer values select the rows on which a value is computed. EXISTS and IN are joins.
+                if (expression instanceof Expression.Condition || !canQueryFail(subquery)) {
+                    outerSymbols.retainAll(findSymbolsExposedInside(subquery));
+                }
                 symbols.addAll(outerSymbols);
             }
         }
@@ -204,7 +216,8 @@ public final class Fallibility {
         return symbols;
     }
 
-    private static boolean isFallibleNode(Expression node) {
+    /** Returns whether {@code node} itself can raise an error, apart from its operands and the nodes of its subquery. */
+    public static boolean isFallibleNode(Expression node) {
         return switch (node) {
             case Expression.Call call -> !isTotalCall(call.function().name(), call.arguments());
             case Expression.Cast cast -> !isTotalCast(cast);

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ColumnNames;
@@ -15,6 +16,8 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.SystemCatalog;
@@ -80,6 +83,10 @@ final class CallBinder {
 
     Expression bindCall(FunctionCall call) {
         String name = resolveName(call);
+        if (name.chars().noneMatch(Character::isLetter) && !context.isInStoredText()) {
+            // Operators are in the same registry, under their symbols.
+            throw new WharfException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
+        }
         CallModifiers modifiers = Objects.requireNonNullElse(call.modifiers(), CallModifiers.NONE);
         if (modifiers.window() != null) {
             return bindWindowCall(name, call, modifiers, modifiers.window());
@@ -215,6 +222,13 @@ final class CallBinder {
                         && call.arguments().getFirst() instanceof ExpressionSyntax.Row row
                 ? List.of(encodeRow(argumentBinder.bindAll(row.fields())))
                 : argumentBinder.getWholeRows().bindArguments(name, call.arguments());
+        if (name.equals("array_agg")
+                && arguments.size() == 1
+                && call.arguments().getFirst() instanceof ExpressionSyntax.UntypedLiteral
+                && !context.isInStoredText()) {
+            throw new WharfException(SqlState.AMBIGUOUS_FUNCTION, "function array_agg(unknown) is not unique")
+                    .withHint("Cast the argument to its type.");
+        }
         List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
@@ -283,7 +297,12 @@ final class CallBinder {
 
     /** Arguments are computed before the aggregation, so one that can fail must skip the rows that FILTER rejects. */
     private Expression guardArgument(Expression argument, @Nullable Expression filter) {
-        return filter == null || !Expressions.mayRejectInput(argument) || !Expressions.isRepeatable(filter)
+        boolean canFail = Expressions.anyMatch(
+                argument,
+                node -> node instanceof Expression.Call
+                        || (node instanceof Expression.Cast cast && cast.context() == CastContext.EXPLICIT)
+                        || Expressions.getSubquery(node) != null);
+        return filter == null || !canFail || Plans.isVolatile(new Plan.Values(List.of(), List.of(List.of(filter))))
                 ? argument
                 : new Expression.Case(
                         argument.type(),

@@ -32,6 +32,7 @@ final class AggregateFunctions {
             defineSameType(
                     registry.define(name + "(T) -> T for T in " + ORDERED_TYPES, name + "(anyarray) -> anyarray"),
                     name + "({0})");
+            defineSameType(registry.define("wharf_" + name + "(anyelement) -> anyelement"), name + "({0})");
         }
         defineSameType(registry.define("any_value(anyelement) -> anyelement"), "any_value({0})");
         defineSameType(registry.define("bool_and, every(bool) -> bool"), "bool_and({0})");

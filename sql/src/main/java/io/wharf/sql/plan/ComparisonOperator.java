@@ -22,6 +22,17 @@ public enum ComparisonOperator {
         };
     }
 
+    /** Returns the operator that gives the same result with the operands exchanged. */
+    public ComparisonOperator reverseOperands() {
+        return switch (this) {
+            case LESS -> GREATER;
+            case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+            case GREATER -> LESS;
+            case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+            case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> this;
+        };
+    }
+
     public String getSymbol() {
         return switch (this) {
             case EQUAL -> "=";

@@ -1,0 +1,27 @@
+-- EXISTS with one inequality reads only the extreme values of each key.
+CREATE TABLE t (id int, k int, i bigint, n numeric, d numeric(38,2), f float8, s varchar(5), c char(3), u uuid, b bool, v interval, y bytea, m name);
+INSERT INTO t VALUES (1, 1, 1, 1.0, 1, '0', 'a', 'a', md5('1')::uuid, true, '1 mon', '\x00', 'a'), (2, 1, 1, 1.00, 1, '-0', 'a', 'a ', md5('1')::uuid, true, '30 days', '\x00', 'a'), (3, 2, 9223372036854775807, 2.5, 1e30, 'NaN', 'é', 'b', md5('2')::uuid, false, '1 day', '\xff', 'b'), (4, 2, 3, -1, 3, 'Infinity', 'B', E'b\t', md5('3')::uuid, true, '25 hours', '\x7f', 'B');
+INSERT INTO t (id, k, i) VALUES (5, 2, NULL), (6, 3, NULL), (7, NULL, 4), (8, NULL, 5);
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND i <> o.i), EXISTS (SELECT FROM t WHERE k = o.k AND o.i < i), EXISTS (SELECT FROM t WHERE k = o.k AND i <= o.i) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND n <> o.n), EXISTS (SELECT FROM t WHERE k = o.k AND o.n < n), EXISTS (SELECT FROM t WHERE k = o.k AND n <= o.n) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND d <> o.d), EXISTS (SELECT FROM t WHERE k = o.k AND o.d < d), EXISTS (SELECT FROM t WHERE k = o.k AND d <= o.d) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND f <> o.f), EXISTS (SELECT FROM t WHERE k = o.k AND o.f < f), EXISTS (SELECT FROM t WHERE k = o.k AND f <= o.f) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND s <> o.s), EXISTS (SELECT FROM t WHERE k = o.k AND o.s < s), EXISTS (SELECT FROM t WHERE k = o.k AND s <= o.s) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND c <> o.c), EXISTS (SELECT FROM t WHERE k = o.k AND o.c < c), EXISTS (SELECT FROM t WHERE k = o.k AND c <= o.c) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND u <> o.u), EXISTS (SELECT FROM t WHERE k = o.k AND o.u < u), EXISTS (SELECT FROM t WHERE k = o.k AND u <= o.u) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND b <> o.b), EXISTS (SELECT FROM t WHERE k = o.k AND o.b < b), EXISTS (SELECT FROM t WHERE k = o.k AND b <= o.b) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND v <> o.v), EXISTS (SELECT FROM t WHERE k = o.k AND o.v < v), EXISTS (SELECT FROM t WHERE k = o.k AND v <= o.v) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND y <> o.y), EXISTS (SELECT FROM t WHERE k = o.k AND o.y < y), EXISTS (SELECT FROM t WHERE k = o.k AND y <= o.y) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND m <> o.m), EXISTS (SELECT FROM t WHERE k = o.k AND o.m < m), EXISTS (SELECT FROM t WHERE k = o.k AND m <= o.m) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND i <> o.n), EXISTS (SELECT FROM t WHERE k = o.k AND o.n < i), EXISTS (SELECT FROM t WHERE k = o.k AND i <= o.n) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND d <> o.n), EXISTS (SELECT FROM t WHERE k = o.k AND o.n < d), EXISTS (SELECT FROM t WHERE k = o.k AND d <= o.n) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND n <> o.d), EXISTS (SELECT FROM t WHERE k = o.k AND o.d < n), EXISTS (SELECT FROM t WHERE k = o.k AND n <= o.d) FROM t o;
+SELECT id, EXISTS (SELECT FROM t WHERE k = o.k AND c <> o.s), EXISTS (SELECT FROM t WHERE k = o.k AND o.s < c), EXISTS (SELECT FROM t WHERE k = o.k AND c <= o.s) FROM t o;
+SELECT id FROM t o WHERE NOT EXISTS (SELECT * FROM t WHERE i > o.i);
+SELECT id FROM t o WHERE NOT EXISTS (SELECT FROM t WHERE i > o.i AND id < 0);
+SELECT id FROM t o WHERE EXISTS (SELECT FROM t WHERE n = o.n AND v = o.v AND id <> o.id AND s ~ 'a' AND o.id > 1);
+SELECT id FROM t o WHERE NOT EXISTS (SELECT FROM t WHERE k + 1 = o.k AND id + 2 >= o.id);
+SELECT id FROM t o WHERE EXISTS (SELECT FROM t WHERE k = o.id AND id <> o.id);
+SELECT id FROM t o WHERE EXISTS (SELECT FROM t p, t q WHERE p.k = q.id AND p.k = o.k AND q.id < o.id);
+SELECT id, (SELECT count(*) FROM t p WHERE NOT EXISTS (SELECT FROM t WHERE k = p.k AND id > o.id)) FROM t o;
+SELECT id, (SELECT count(*) FROM t p WHERE p.k = o.k AND NOT EXISTS (SELECT FROM t WHERE id > p.id + o.id)) FROM t o;

@@ -1,0 +1,20 @@
+# Operands that PostgreSQL skips raised errors
+
+**Found by** the public suites, and a model-run developer who wrote 60 guarded statements, of which about 45 failed on the
+general executor: `CASE WHEN d <> 0 THEN (SELECT sum(x / d) FROM t) END` raised 22012, and `sum(a + 1) FILTER (WHERE a < 10)`
+overflowed.
+
+**Cause.** DuckDB turns each subquery into a join below the expression, so it runs for all rows. Its rule `deliminator` also
+evaluates a subquery's expressions on inner rows that match no outer row. `FILTER` guarded only divisions and casts, and an
+operand with a subquery or a volatile call guarded nothing.
+
+**Fix.** `GuardLowering` computes one boolean column that says whether a row reaches the subquery. `GuardedSubquery` filters the
+subquery's rows by it, and wraps its fallible expressions, since an aggregate of no rows still yields one. A subquery that can
+fail on matched rows keeps its join with the outer values. We rejected two designs without building them: setting the outer
+values to NULL makes `1 / coalesce(d, 0)` fail, and copying the guard's expression into the subquery adds correlated columns,
+which can make it quadratic. Keys of inequality joins stay unguarded, because a guard there would force a nested loop; the manual
+lists what else is unguarded.
+
+**Cost.** One projection for each guarded subquery, and one hash join for a correlated subquery with arithmetic. It was not timed.
+
+**Test.** `guarded_subqueries.sql` of `DifferentialTest`. 1,263 generated statements with nested guards also matched PostgreSQL.
