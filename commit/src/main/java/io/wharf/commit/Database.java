@@ -1,6 +1,5 @@
 package io.wharf.commit;
 
-import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.commit.log.ManifestLog;
@@ -18,6 +17,7 @@ import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** One database as a compute node uses it. Thread-safe. Errors are {@link WharfException}s; after DROP, 57P04. */
 public final class Database {
@@ -73,7 +73,7 @@ public final class Database {
     public PinnedSnapshot acquireSnapshot(long minVersion, boolean confirmHead) {
         node.membership().checkNotReplaced();
         Replica replica = openReplica();
-node.replicas().republishPinsAfterRejoin();
+        node.replicas().republishPinsAfterRejoin();
         if (confirmHead) {
             replica.confirmHead();
         } else {
@@ -132,7 +132,8 @@ node.replicas().republishPinsAfterRejoin();
 
     /** A client's refused write lets this node take the database from an owner that is unreachable and idle. */
     private long runClientCommit(LongSupplier commit) {
-        try { return commit.getAsLong();
+        try {
+            return commit.getAsLong();
         } catch (WharfException e) {
             if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
                 node.membership().recordRefusedWrite(record.id());

@@ -102,7 +102,8 @@ final class OutcomeResolver {
                 .flatMap(database -> topology.findHolder(database.lease()))
                 .flatMap(owner -> topology.getWatchers(owner).stream()
                         .filter(peer -> !peer.equals(node.membership().getNode()))
- .flatMap(peer -> fetchResolution(peer, databaseId, id).stream()).findFirst());
+                        .flatMap(peer -> fetchResolution(peer, databaseId, id).stream())
+                        .findFirst());
     }
 
     private Optional<Resolution> resolveFromLog(Replica replica, TransactionId id) {

@@ -1,9 +1,8 @@
 package io.wharf.commit;
 
-import java.util.Objects;
-import io.wharf.catalog.NodeRecord;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.node.FailureDetector;
@@ -19,6 +18,7 @@ import io.wharf.commit.proto.SubscriptionRequest;
 import io.wharf.common.rpc.RpcHandler;
 import io.wharf.common.rpc.RpcServer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -49,8 +49,9 @@ final class PeerHandlers {
         server.registerHandler(
                 PeerMethod.PROBE_NODE.getId(),
                 (connection, request) -> failureDetector.probeNode(request.toStringUtf8()));
-        server.registerHandler(PeerMethod.PING_CALLER.getId(), createBlockingHandler(nodeId -> pingCaller(nodeId, node), executor));
-server.registerHandler(PeerMethod.REFRESH_TOPOLOGY.getId(), (connection, request) -> {
+        server.registerHandler(
+                PeerMethod.PING_CALLER.getId(), createBlockingHandler(nodeId -> pingCaller(nodeId, node), executor));
+        server.registerHandler(PeerMethod.REFRESH_TOPOLOGY.getId(), (connection, request) -> {
             node.membership().requestRefresh(Duration.ZERO);
             return EMPTY_RESPONSE;
         });
@@ -98,8 +99,15 @@ server.registerHandler(PeerMethod.REFRESH_TOPOLOGY.getId(), (connection, request
     }
 
     private static void pingCaller(String nodeId, NodeServices node) {
-        NodeRecord caller = Objects.requireNonNull(node.membership().refreshTopology(Duration.ZERO).nodes().get(nodeId));
-        node.peers().callPeer(caller, PeerMethod.PING, ByteString.EMPTY, node.getOptions().responseTimeout()).join();
+        NodeRecord caller = Objects.requireNonNull(
+                node.membership().refreshTopology(Duration.ZERO).nodes().get(nodeId));
+        node.peers()
+                .callPeer(
+                        caller,
+                        PeerMethod.PING,
+                        ByteString.EMPTY,
+                        node.getOptions().responseTimeout())
+                .join();
     }
 
     /** Runs {@code action} on the request's text, and answers when it has returned. */

@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.data.RelationDefinition;
@@ -21,10 +22,14 @@ class DroppedTemporarySchemaTest extends EngineTestBase {
         Database database = cluster.openDatabase(local.queryValue("SELECT current_database()"));
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             RelationDefinition table = pin.getState().getCatalog().getRelations().stream()
-                    .filter(relation -> relation.schemaName().startsWith("pg_temp")).findFirst().orElseThrow();
+                    .filter(relation -> relation.schemaName().startsWith("pg_temp"))
+                    .findFirst()
+                    .orElseThrow();
             database.commitTransaction(
-                    Workspace.begin(pin.getState()).applySchemaChanges(
-                            List.of(new SchemaChange.DropRelation(table.id()), new SchemaChange.DropSchema(table.schemaName()))),
+                    Workspace.begin(pin.getState())
+                            .applySchemaChanges(List.of(
+                                    new SchemaChange.DropRelation(table.id()),
+                                    new SchemaChange.DropSchema(table.schemaName()))),
                     Workspace::rebase);
         }
 
@@ -35,16 +40,17 @@ class DroppedTemporarySchemaTest extends EngineTestBase {
     @Test
     void aSessionContinuesAfterItHasDroppedItsTemporaryTables() {
         local.execute("CREATE ROLE temporary_owner LOGIN");
-        try (TestSession session = new TestSession(cluster.getEngine(0), "temporary_owner", local.queryValue("SELECT current_database()"), Map.of())) {
+        try (TestSession session = new TestSession(
+                cluster.getEngine(0), "temporary_owner", local.queryValue("SELECT current_database()"), Map.of())) {
             session.execute("BEGIN; CREATE TEMPORARY TABLE staging (id int); ROLLBACK");
             for (String sql : List.of("DROP TABLE staging", "DISCARD ALL")) {
                 session.execute("CREATE TEMPORARY TABLE staging (id int)");
                 session.execute(sql);
                 session.expectError("TABLE staging", "42P01");
             }
-session.execute("CREATE TEMPORARY TABLE staging (id int)");
-session.execute("DROP OWNED BY temporary_owner");
-assertThat(session.queryValue("SELECT 1")).isEqualTo("1");
+            session.execute("CREATE TEMPORARY TABLE staging (id int)");
+            session.execute("DROP OWNED BY temporary_owner");
+            assertThat(session.queryValue("SELECT 1")).isEqualTo("1");
         }
     }
 }

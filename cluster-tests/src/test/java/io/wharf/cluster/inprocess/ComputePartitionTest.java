@@ -1,6 +1,7 @@
 package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Lease;
@@ -16,7 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The compute nodes split into two parts that both reach storage. The lease goes to the part with writes, and stays there. */
 class ComputePartitionTest extends InProcessCluster {
-    private static final CommitOptions OPTIONS = createOptions(Duration.ofSeconds(3), Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(1));
+    private static final CommitOptions OPTIONS =
+            createOptions(Duration.ofSeconds(3), Duration.ofSeconds(5), Duration.ofSeconds(1), Duration.ofSeconds(1));
 
     @ParameterizedTest
     @CsvSource({"2, 2", "5, 1", "1, 5"})
@@ -26,14 +28,19 @@ class ComputePartitionTest extends InProcessCluster {
         ingestNodes.getFirst().createCounters(DATABASE);
         List<InProcessNode> etlNodes = startGroup("etl", etlCount);
         Topology topology = catalog.readTopology();
-        List<NodeRecord> watchers = topology.getWatchers(topology.findHolder(readLease(DATABASE)).orElseThrow());
-        CounterTable counters = etlNodes.stream().filter(node -> !watchers.contains(node.service.getNode()))
-                .findFirst().orElse(etlNodes.getLast()).openCounters(DATABASE);
+        List<NodeRecord> watchers =
+                topology.getWatchers(topology.findHolder(readLease(DATABASE)).orElseThrow());
+        CounterTable counters = etlNodes.stream()
+                .filter(node -> !watchers.contains(node.service.getNode()))
+                .findFirst()
+                .orElse(etlNodes.getLast())
+                .openCounters(DATABASE);
         splitNodes(ingestNodes, etlNodes);
 
         waitUntilAsserted(() -> counters.incrementCounter(1));
         Lease lease = readLease(DATABASE);
-        for (Stopwatch stopwatch = Stopwatch.createStarted(); stopwatch.elapsed().toSeconds() < 10; ) {
+        for (Stopwatch stopwatch = Stopwatch.createStarted();
+                stopwatch.elapsed().toSeconds() < 10; ) {
             waitUntilAsserted(() -> counters.incrementCounter(1));
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
         }
@@ -60,7 +67,9 @@ class ComputePartitionTest extends InProcessCluster {
     }
 
     private List<InProcessNode> startGroup(String groupName, int nodeCount) {
-        return IntStream.range(0, nodeCount).mapToObj(index -> startNode(groupName + "-" + index)).toList();
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index -> startNode(groupName + "-" + index))
+                .toList();
     }
 
     private void splitNodes(List<InProcessNode> firstPart, List<InProcessNode> secondPart) {

@@ -1,14 +1,13 @@
 package io.wharf.cluster.inprocess;
 
-import io.wharf.catalog.NodeRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.ClusterClock;
@@ -154,7 +153,6 @@ class FailureDetectionTest extends InProcessCluster {
     }
 
     @Test
-    
     void twoHalvesOfAClusterDoNotAlternateAsOwners() {
         setOptions(AUTOMATIC_FAILOVER);
         startNode("ingest-0").createCounters(DATABASE);
@@ -172,7 +170,6 @@ class FailureDetectionTest extends InProcessCluster {
     }
 
     @Test
-    
     void aReplacedProcessServesAgainAfterItsSuccessorHasStopped() {
         CounterTable counters = startNode("ingest-0").createCounters(DATABASE);
         startNode("ingest-0").stopNode();

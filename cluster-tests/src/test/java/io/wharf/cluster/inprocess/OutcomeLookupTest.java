@@ -1,6 +1,5 @@
 package io.wharf.cluster.inprocess;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -10,6 +9,7 @@ import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

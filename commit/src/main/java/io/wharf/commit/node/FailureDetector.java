@@ -1,12 +1,9 @@
 package io.wharf.commit.node;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
-import java.util.function.BiPredicate;
-import java.util.stream.Stream;
-import java.util.Set;
 import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -25,12 +22,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,13 +121,13 @@ public final class FailureDetector {
     private final Ticker ticker;
     private final ClusterClock clock;
     private final Executor executor;
-private final PartitionGuard partitionGuard;
+    private final PartitionGuard partitionGuard;
     private final Map<NodeRecord, Watch> watches = new HashMap<>();
     private Map<NodeRecord, Integer> ranks = Map.of();
     private Set<NodeRecord> pingedNodes = Set.of();
-private long rankedRevision;
+    private long rankedRevision;
     private long watcherIncarnation;
-private long registeredAtNanos;
+    private long registeredAtNanos;
     private long watchAllUntilNanos;
 
     public FailureDetector(
@@ -140,7 +140,7 @@ private long registeredAtNanos;
         this.ticker = environment.ticker();
         this.clock = environment.clock();
         this.watchAllUntilNanos = ticker.read();
-this.partitionGuard = new PartitionGuard(membership.getTopology(), environment);
+        this.partitionGuard = new PartitionGuard(membership.getTopology(), environment);
     }
 
     /** Serves {@link PeerMethod#PROBE_NODE}. */
@@ -158,7 +158,7 @@ this.partitionGuard = new PartitionGuard(membership.getTopology(), environment);
         NodeRecord self = membership.getNode();
         if (!topology.isUp(self) || self.incarnation() != watcherIncarnation) {
             watches.values().forEach(Watch::clearEvidence);
-registeredAtNanos = ticker.read();
+            registeredAtNanos = ticker.read();
             watcherIncarnation = self.incarnation();
         }
         if (!topology.isUp(self)) {
@@ -167,28 +167,33 @@ registeredAtNanos = ticker.read();
         if (topology.revision() != rankedRevision) {
             rankedRevision = topology.revision();
             ranks = topology.rankWatchedNodes(self);
-partitionGuard.recordTopology(topology);
+            partitionGuard.recordTopology(topology);
         }
-        List<DatabaseRecord> refusedDatabases = membership.listRefusedDatabaseIds(options.failureTimeout().multipliedBy(3)).stream()
-            .flatMap(databaseId -> Stream.ofNullable(topology.databases().get(databaseId))).toList();
+        List<DatabaseRecord> refusedDatabases =
+                membership.listRefusedDatabaseIds(options.failureTimeout().multipliedBy(3)).stream()
+                        .flatMap(databaseId ->
+                                Stream.ofNullable(topology.databases().get(databaseId)))
+                        .toList();
         Set<NodeRecord> refusingOwners = refusedDatabases.stream()
-            .flatMap(database -> topology.findHolder(database.lease()).stream())
-            .filter(owner -> !owner.equals(self))
-            .collect(ImmutableSet.toImmutableSet());
+                .flatMap(database -> topology.findHolder(database.lease()).stream())
+                .filter(owner -> !owner.equals(self))
+                .collect(ImmutableSet.toImmutableSet());
         Set<NodeRecord> previouslyPingedNodes = pingedNodes;
         pingedNodes = Sets.union(ranks.keySet(), refusingOwners).immutableCopy();
         List<NodeRecord> nodes = listWatchedNodes(topology, self);
         watches.keySet().retainAll(new HashSet<>(nodes));
         nodes.forEach(node -> watches.computeIfAbsent(node, _ -> new Watch(ticker.read())));
-        Sets.difference(pingedNodes, previouslyPingedNodes).forEach(node -> getWatch(node).reachedAtNanos = ticker.read());
+        Sets.difference(pingedNodes, previouslyPingedNodes)
+                .forEach(node -> getWatch(node).reachedAtNanos = ticker.read());
         pingedNodes.forEach(node -> sendPing(node, getWatch(node)));
         readHeartbeats(nodes);
         Map<NodeRecord, Failure> failures = new LinkedHashMap<>();
         nodes.forEach(node -> findFailure(node).ifPresent(failure -> failures.put(node, failure)));
         boolean reachesMajority = !failures.isEmpty() && partitionGuard.reachesMajority(self);
-        BiPredicate<NodeRecord, Topology> keepsLeases = (node, current) -> failures.get(node) == Failure.UNREACHABLE_FROM_PEERS
-                && partitionGuard.hasGainedLease(node, current)
-                && !(reachesMajority && refusingOwners.contains(node));
+        BiPredicate<NodeRecord, Topology> keepsLeases =
+                (node, current) -> failures.get(node) == Failure.UNREACHABLE_FROM_PEERS
+                        && partitionGuard.hasGainedLease(node, current)
+                        && !(reachesMajority && refusingOwners.contains(node));
         if (refusingOwners.stream().anyMatch(owner -> keepsLeases.test(owner, topology))) {
             pingOtherNodes(topology, self);
         }
@@ -230,11 +235,15 @@ partitionGuard.recordTopology(topology);
         }
     }
 
-    private void evictNodes(Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
+    private void evictNodes(
+            Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
         failures.forEach((node, failure) -> LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description));
         membership.updateTopology(current -> {
             Topology updated = current;
-            for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) { if (keepsLeases.test(entry.getKey(), current)) { continue; }
+            for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) {
+                if (keepsLeases.test(entry.getKey(), current)) {
+                    continue;
+                }
                 updated = entry.getValue() == Failure.CONNECTION_REFUSED
                         ? updated.evictCrashedNode(entry.getKey(), self)
                         : updated.evictNode(entry.getKey(), self);
@@ -248,19 +257,20 @@ partitionGuard.recordTopology(topology);
      * Without a majority, nothing shows which side of a partition the clients reach, except their writes. So this node takes a database
      * whose writes fail here, if its unreachable owner commits none either.
      */
-    private void takeIdleLeases(List<DatabaseRecord> refusedDatabases,Topology topology, NodeRecord self) {
+    private void takeIdleLeases(List<DatabaseRecord> refusedDatabases, Topology topology, NodeRecord self) {
         long timeoutNanos = options.failureTimeout().toNanos();
         List<DatabaseRecord> databases = new ArrayList<>();
-        for (DatabaseRecord database : refusedDatabases) { if ( topology.findHolder(database.lease())
-                            .filter(pingedNodes::contains)
-                            .map(this::getWatch)
-                            .filter(watch -> watch.readAtNanos - watch.reachedAtNanos >= 2 * timeoutNanos
-                                    && watch.readAtNanos - watch.witnessedAtNanos >= timeoutNanos
-                                    && watch.readAtNanos
-                                                    - watch.commitNanosByDatabaseId.getOrDefault(
-                                                            database.id(), watch.readAtNanos)
-                                            >= timeoutNanos)
-                            .isPresent()) {
+        for (DatabaseRecord database : refusedDatabases) {
+            if (topology.findHolder(database.lease())
+                    .filter(pingedNodes::contains)
+                    .map(this::getWatch)
+                    .filter(watch -> watch.readAtNanos - watch.reachedAtNanos >= 2 * timeoutNanos
+                            && watch.readAtNanos - watch.witnessedAtNanos >= timeoutNanos
+                            && watch.readAtNanos
+                                            - watch.commitNanosByDatabaseId.getOrDefault(
+                                                    database.id(), watch.readAtNanos)
+                                    >= timeoutNanos)
+                    .isPresent()) {
                 LOG.warn("taking database {}: its owner is unreachable and commits nothing", database.name());
                 databases.add(database);
             }
@@ -269,7 +279,7 @@ partitionGuard.recordTopology(topology);
             membership.updateTopology(current -> current.isUp(self)
                     ? current.updateDatabases(databases::contains, database -> database.transferLease(self))
                     : current);
-databases.forEach(database -> membership.clearRefusedWrite(database.id()));
+            databases.forEach(database -> membership.clearRefusedWrite(database.id()));
         }
     }
 
@@ -297,7 +307,8 @@ databases.forEach(database -> membership.clearRefusedWrite(database.id()));
         long silenceNanos = watch.readAtNanos - watch.reachedAtNanos;
         if (pingedNodes.contains(node)
                 && silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
-            if (watch.confirmedUnreachable && Math.min(silenceNanos, watch.readAtNanos - registeredAtNanos) >= timeoutNanos) {
+            if (watch.confirmedUnreachable
+                    && Math.min(silenceNanos, watch.readAtNanos - registeredAtNanos) >= timeoutNanos) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);
@@ -413,7 +424,7 @@ databases.forEach(database -> membership.clearRefusedWrite(database.id()));
         long startNanos = ticker.read();
         return peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, timeout).thenApply(payload -> {
             partitionGuard.recordResponse(node);
-PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
+            PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
             if (TimeUnit.NANOSECONDS.toMicros(ticker.read() - startNanos) < ClusterClock.TOLERANCE_MICROS / 2) {
                 clock.recordPeerTime(node.getNodeId(), response.getEpochMicros());
             }

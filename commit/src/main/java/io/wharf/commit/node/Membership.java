@@ -1,10 +1,8 @@
 package io.wharf.commit.node;
 
-import org.jspecify.annotations.Nullable;
-import io.wharf.catalog.Heartbeat;
-import java.util.Optional;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
@@ -12,12 +10,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +29,7 @@ public final class Membership {
 
     private record SuccessorState(long incarnation, Optional<Heartbeat> heartbeat) {}
 
-private final Catalog catalog;
+    private final Catalog catalog;
     private final CommitEnvironment environment;
     private final NodeAddress address;
     private final SharedRefresh topologyRefresh;
@@ -40,8 +40,8 @@ private final Catalog catalog;
     private volatile NodeRecord node;
     private volatile long stableAtNanos;
     private int evictionCount;
-private @Nullable SuccessorState successorState;
-private int silentSuccessorReadCount;
+    private @Nullable SuccessorState successorState;
+    private int silentSuccessorReadCount;
 
     /** Registers a new incarnation of the node. */
     public Membership(Catalog catalog, NodeAddress address, CommitEnvironment environment, Executor executor) {
@@ -115,9 +115,11 @@ private int silentSuccessorReadCount;
         refusalNanosByDatabaseId.put(databaseId, environment.ticker().read());
     }
 
-    void clearRefusedWrite(String databaseId) { refusalNanosByDatabaseId.remove(databaseId); }
+    void clearRefusedWrite(String databaseId) {
+        refusalNanosByDatabaseId.remove(databaseId);
+    }
 
-/** Returns the databases with a refused write in the last {@code maxAge}. */
+    /** Returns the databases with a refused write in the last {@code maxAge}. */
     Set<String> listRefusedDatabaseIds(Duration maxAge) {
         long nowNanos = environment.ticker().read();
         refusalNanosByDatabaseId.values().removeIf(refusalNanos -> nowNanos - refusalNanos > maxAge.toNanos());
@@ -132,9 +134,11 @@ private int silentSuccessorReadCount;
         if (topology.isUp(node)) {
             return;
         }
-Optional<NodeRecord> endedSuccessor = findEndedSuccessor();
+        Optional<NodeRecord> endedSuccessor = findEndedSuccessor();
         Topology updated = catalog.updateTopology(current -> {
-            if (current.isReplaced(node) && !endedSuccessor.equals(Optional.ofNullable(current.nodes().get(address.nodeId())))) {
+            if (current.isReplaced(node)
+                    && !endedSuccessor.equals(
+                            Optional.ofNullable(current.nodes().get(address.nodeId())))) {
                 throw Catalog.createReplacedError(address.nodeId());
             }
             return current.registerNode(address, node.processToken());
@@ -162,8 +166,10 @@ Optional<NodeRecord> endedSuccessor = findEndedSuccessor();
         successorState = state;
         CommitOptions options = environment.options();
         return successor.state() == NodeRecord.State.STOPPED
-                || silentSuccessorReadCount >= 2 * options.failureTimeout().dividedBy(options.heartbeatInterval())
-                ? Optional.of(successor) : Optional.empty();
+                        || silentSuccessorReadCount
+                                >= 2 * options.failureTimeout().dividedBy(options.heartbeatInterval())
+                ? Optional.of(successor)
+                : Optional.empty();
     }
 
     /** The wait doubles with each eviction, so that a flapping node does not keep interrupting writes. */

@@ -54,15 +54,20 @@ final class PartitionGuard {
         long responseNanos = responseNanosByNodeId.getOrDefault(node.getNodeId(), startNanos);
         return current.getLiveDatabases().stream()
                 .anyMatch(database -> database.lease().isHeldBy(node)
-                        && transferNanosByDatabaseId.getOrDefault(database.id(), startNanos) - responseNanos >= failureTimeoutNanos / 2);
+                        && transferNanosByDatabaseId.getOrDefault(database.id(), startNanos) - responseNanos
+                                >= failureTimeoutNanos / 2);
     }
 
     /** Returns whether {@code self} and the nodes that have just responded are more than half of those that may be running. */
     synchronized boolean reachesMajority(NodeRecord self) {
-        List<String> nodeIds = topology.nodes().values().stream().filter(NodeRecord::mayBeRunning).map(NodeRecord::getNodeId).toList();
+        List<String> nodeIds = topology.nodes().values().stream()
+                .filter(NodeRecord::mayBeRunning)
+                .map(NodeRecord::getNodeId)
+                .toList();
         long reachedCount = nodeIds.stream()
                 .filter(nodeId -> nodeId.equals(self.getNodeId())
-                        || ticker.read() - responseNanosByNodeId.getOrDefault(nodeId, startNanos) < failureTimeoutNanos / 2)
+                        || ticker.read() - responseNanosByNodeId.getOrDefault(nodeId, startNanos)
+                                < failureTimeoutNanos / 2)
                 .count();
         return 2 * reachedCount > nodeIds.size();
     }

@@ -19,8 +19,8 @@ public enum PeerMethod {
     /** Asks a node to take the leases of the node whose id is the payload. */
     ADOPT_LEASES(22, TrafficClass.CONTROL),
     RESOLVE_TRANSACTION(23, TrafficClass.CONTROL),
-/** Succeeds if the node can ping the caller, whose id is the payload. */
-PING_CALLER(24, TrafficClass.CONTROL),
+    /** Succeeds if the node can ping the caller, whose id is the payload. */
+    PING_CALLER(24, TrafficClass.CONTROL),
     /** Asks a node for its recent statement latency and its running statements. */
     REPORT_ACTIVITY(30, TrafficClass.CONTROL),
     /** Asks a node to cancel the statement of one of its sessions, or to end the session. */

@@ -56,7 +56,8 @@ public final class LeaseTransfers {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
         boolean stable = membership.isStable();
-        // A node that is cut off from the holder, in either direction, would interrupt the writes of the nodes that are not.
+        // A node that is cut off from the holder, in either direction, would interrupt the writes of the nodes that are
+        // not.
         Map<NodeRecord, Boolean> pingResults = new HashMap<>();
         Predicate<DatabaseRecord> hasReachableHolder = database -> topology.findHolder(database.lease())
                 .map(holder -> pingResults.computeIfAbsent(holder, this::exchangePings))
@@ -78,7 +79,9 @@ public final class LeaseTransfers {
     private boolean exchangePings(NodeRecord node) {
         return peers.callPeer(
                         node,
-                        PeerMethod.PING_CALLER, ByteString.copyFromUtf8(membership.getNode().getNodeId()), environment.options().responseTimeout().multipliedBy(2))
+                        PeerMethod.PING_CALLER,
+                        ByteString.copyFromUtf8(membership.getNode().getNodeId()),
+                        environment.options().responseTimeout().multipliedBy(2))
                 .handle((_, failure) -> failure == null)
                 .join();
     }

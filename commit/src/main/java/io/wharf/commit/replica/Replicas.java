@@ -46,7 +46,7 @@ public final class Replicas {
     private long pinSequence = ThreadLocalRandom.current().nextLong();
     private @Nullable Map<String, NodePins.DatabasePins> publishedPins;
     private long publishedAtNanos;
-private volatile long publishedIncarnation;
+    private volatile long publishedIncarnation;
 
     public Replicas(Catalog catalog, Membership membership, CommitEnvironment environment, Executor executor) {
         this.catalog = catalog;
@@ -149,12 +149,14 @@ private volatile long publishedIncarnation;
         replicas.forEach((databaseId, replica) -> pins.put(databaseId, replica.getPins()));
         long nowNanos = environment.ticker().read();
         NodeRecord self = membership.getNode();
-if (!pins.equals(publishedPins) || publishedIncarnation != self.incarnation() || nowNanos - publishedAtNanos > PIN_RENEWAL_INTERVAL.toNanos()) {
+        if (!pins.equals(publishedPins)
+                || publishedIncarnation != self.incarnation()
+                || nowNanos - publishedAtNanos > PIN_RENEWAL_INTERVAL.toNanos()) {
             publishedPins = null;
             catalog.writePins(self.getNodeId(), new NodePins(++pinSequence, pins, self.incarnation()));
             publishedPins = pins;
             publishedAtNanos = nowNanos;
-publishedIncarnation = self.incarnation();
+            publishedIncarnation = self.incarnation();
         }
     }
 }

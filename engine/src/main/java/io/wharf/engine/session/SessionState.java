@@ -99,14 +99,16 @@ final class SessionState implements TransactionManager.Listener {
 
     BindEnvironment createEnvironment(SchemaCatalog catalog, SettingValues values) {
         checkTemporarySchema(catalog);
-return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
+        return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */
     private void checkTemporarySchema(SchemaCatalog catalog) {
         if (hasTemporarySchema && !containsTemporarySchema(catalog)) {
-            throw new WharfException(SqlState.ADMIN_SHUTDOWN,
-                "terminating connection because its temporary tables were dropped while node %s was out of the cluster".formatted(services.nodeId()));
+            throw new WharfException(
+                    SqlState.ADMIN_SHUTDOWN,
+                    "terminating connection because its temporary tables were dropped while node %s was out of the cluster"
+                            .formatted(services.nodeId()));
         }
     }
 
@@ -141,7 +143,7 @@ return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), va
         }
         services.temporarySchemas().releaseName(temporarySchemaName);
         temporarySchemaName = null;
-hasTemporarySchema = false;
+        hasTemporarySchema = false;
         try {
             services.temporarySchemas().dropReleasedSchemas(database);
         } catch (WharfException | StoreUnavailableException e) {
@@ -197,7 +199,9 @@ hasTemporarySchema = false;
         cursors.prepareCommit();
         commitDrops.dropTables();
         if (transactions.getTransaction().hasChanges()) {
- createsTemporarySchema = temporarySchemaName != null && !hasTemporarySchema && containsTemporarySchema(transactions.getTransaction().peekCatalog(false));
+            createsTemporarySchema = temporarySchemaName != null
+                    && !hasTemporarySchema
+                    && containsTemporarySchema(transactions.getTransaction().peekCatalog(false));
             // It throws if the role may no longer use the session, or a change of roles has become invalid.
             var _ = policies.hasChanges() ? access.getCurrentPrincipal() : access.getPrincipal();
         }
@@ -252,8 +256,8 @@ hasTemporarySchema = false;
 
     @Override
     public void finishTransaction(boolean committed) {
-hasTemporarySchema |= committed && createsTemporarySchema;
-createsTemporarySchema = false;
+        hasTemporarySchema |= committed && createsTemporarySchema;
+        createsTemporarySchema = false;
         policies.discardChanges();
         databaseChanges.clear();
         createdDatabase = false;

@@ -1,7 +1,6 @@
 package io.wharf.engine.session;
 
 import com.google.common.collect.Maps;
-import java.util.Map;
 import com.google.common.hash.Hashing;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -20,6 +19,7 @@ import io.wharf.table.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -41,8 +41,8 @@ public final class TemporarySchemas implements AutoCloseable {
     private static final long SWEEP_INTERVAL_MILLIS = 500;
 
     /** How long the schemas of a node stay in each state. A running node that reaches storage registers again within the shortest. */
-    private static final Map<NodeRecord.State, Duration> TIMEOUTS_BY_STATE = Map.of(
-        NodeRecord.State.CRASHED, Duration.ofMillis(2500), NodeRecord.State.EVICTED, Duration.ofMinutes(10));
+    private static final Map<NodeRecord.State, Duration> TIMEOUTS_BY_STATE =
+            Map.of(NodeRecord.State.CRASHED, Duration.ofMillis(2500), NodeRecord.State.EVICTED, Duration.ofMinutes(10));
 
     private final Catalog catalog;
     private final CommitService commitService;
@@ -54,9 +54,9 @@ public final class TemporarySchemas implements AutoCloseable {
     private final Set<String> pendingDatabaseIds = ConcurrentHashMap.newKeySet();
 
     /** When the sweeper first saw each record of the topology. Confined to its thread. */
-private Map<NodeRecord, Long> observedNanosByNode = Map.of();
+    private Map<NodeRecord, Long> observedNanosByNode = Map.of();
 
-private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("temporary-schemas").daemon().factory());
 
     public TemporarySchemas(Catalog catalog, CommitService commitService) {
@@ -65,7 +65,9 @@ private final ScheduledExecutorService sweeper = Executors.newSingleThreadSchedu
         this.processPrefix = formatProcessPrefix(commitService.getNode());
         var _ = sweeper.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::sweepDatabases),
-                SWEEP_INTERVAL_MILLIS, SWEEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                SWEEP_INTERVAL_MILLIS,
+                SWEEP_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -97,8 +99,9 @@ private final ScheduledExecutorService sweeper = Executors.newSingleThreadSchedu
     }
 
     private void sweepDatabases() {
- long nowNanos = commitService.getEnvironment().ticker().read();
- observedNanosByNode = Maps.toMap(commitService.getTopology().nodes().values(), node -> observedNanosByNode.getOrDefault(node, nowNanos));
+        long nowNanos = commitService.getEnvironment().ticker().read();
+        observedNanosByNode = Maps.toMap(
+                commitService.getTopology().nodes().values(), node -> observedNanosByNode.getOrDefault(node, nowNanos));
         Set<String> ownedIds = commitService.getOwnedVersions().keySet();
         for (DatabaseRecord record : commitService.getTopology().getLiveDatabases()) {
             boolean isPending = pendingDatabaseIds.remove(record.id());
