@@ -20,8 +20,8 @@ SELECT id, count(*) OVER (ORDER BY opened RANGE '1 day -2 hours' PRECEDING) FROM
 SELECT count(*) OVER (ORDER BY created RANGE '-1 hour' PRECEDING) FROM events;
 -- A grouping key is matched only where it was written.
 SELECT kind IS NOT NULL, NOT (kind IS NULL), count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind IS NULL));
-SELECT (kind, parity) IS NULL, count(*) FROM sales GROUP BY GROUPING SETS ((kind, parity), (kind IS NULL));
-SELECT kind NOT IN (1, 5), count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind IN (1, 5)));
+SELECT (kind, parity) IS NULL, kind IS NULL, count(*) FROM sales GROUP BY GROUPING SETS ((kind, parity), (kind IS NULL));
+SELECT kind NOT IN (1, 5), kind IN (1, 5), count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind IN (1, 5)));
 SELECT CASE kind WHEN 1 THEN 'one' END, nullif(kind, 1), CASE WHEN kind = 1 THEN 'one' END, count(*) FROM sales GROUP BY GROUPING SETS ((kind), (kind = 1));
 -- The direct argument of a percentile is evaluated for each group.
 SELECT kind, percentile_disc(kind / 2.0) WITHIN GROUP (ORDER BY id) FROM sales GROUP BY ROLLUP (kind);
@@ -38,7 +38,7 @@ UPDATE codes SET uses = uses + 1 WHERE code = 'a '::text;
 UPDATE codes SET uses = uses + 10 WHERE code = ANY (ARRAY['a ', 'c']::text[]);
 UPDATE codes SET uses = uses + 100 WHERE code IN ('a ', 'x');
 UPDATE codes SET uses = uses + 1000 WHERE code = 'a ' OR code = 'c '::varchar;
-SELECT * FROM codes;
+SELECT *, nullif(code, 'x'::text), nullif(code, 'x'::varchar), nullif(code, 'x') FROM codes;
 -- Only ASCII white space surrounds an array element or a number.
 SELECT ('{' || chr(12288) || 'a,b' || chr(8195) || ',' || chr(31) || ', c ,' || chr(12288) || 'NULL}')::text[];
 SELECT ('{a}' || chr(12288))::text[];

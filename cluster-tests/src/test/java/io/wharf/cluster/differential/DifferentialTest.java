@@ -31,10 +31,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the same statements on Wharf and on PostgreSQL, and compares rows, column names, types, row counts and SQLSTATEs. */
 class DifferentialTest {
     private static final String NODE = "ingest-0";
-    private static final String SCRIPTS = "system_catalog,guarded_subqueries,exists_extrema,syntax_limits,wide_values,"
-            + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
-            + "row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,expression_forms,"
-            + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
+    private static final String SCRIPTS =
+            "system_catalog,edge_values,guarded_subqueries,exists_extrema,syntax_limits,wide_values,"
+                    + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
+                    + "row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,expression_forms,"
+                    + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
     private static final int LARGE_TABLE_STATEMENT_COUNT = 60;
 

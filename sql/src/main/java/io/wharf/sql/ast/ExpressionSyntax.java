@@ -46,7 +46,8 @@ public sealed interface ExpressionSyntax {
     /** AND if {@code conjunction}, otherwise OR. */
     record Logical(boolean conjunction, List<ExpressionSyntax> operands, int offset) implements ExpressionSyntax {}
 
-    record Negation(ExpressionSyntax operand, int offset) implements ExpressionSyntax {}
+    /** {@code isInfix} marks {@code x NOT IN (...)}, in which the operand is not an expression of the text. */
+    record Negation(ExpressionSyntax operand, boolean isInfix, int offset) implements ExpressionSyntax {}
 
     record NullTest(ExpressionSyntax operand, boolean negated, int offset) implements ExpressionSyntax {}
 

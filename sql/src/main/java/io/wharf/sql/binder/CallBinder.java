@@ -199,6 +199,9 @@ final class CallBinder {
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         context.getTextForms().checkArguments(function.name(), function.argumentTypes());
+        if (function.name().equals("greatest") || function.name().equals("least")) {
+            Comparisons.checkComparable(function.resultType(), true);
+        }
         if (AsciiFunctions.dependsOnCollation(function.name())
                 && context.getCollations().isAscii(arguments)) {
             coerced.forEach(context::repeatExpression);

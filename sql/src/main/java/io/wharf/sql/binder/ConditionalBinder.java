@@ -57,6 +57,7 @@ final class ConditionalBinder {
                 value -> createCase(
                         tests.stream()
                                 .map(test -> comparisons.compareValues("=", context.repeatExpression(value), test))
+                                .map(equality -> context.recordLowering(equality, Aggregation.IMPLIED_FORM))
                                 .toList(),
                         typedResults,
                         type));
@@ -107,10 +108,17 @@ final class ConditionalBinder {
                 switch (left.type().kind()) {
                     case REAL, DATE, TIMESTAMP -> left;
                     case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
-                    case CHAR -> equality.left().type().kind() == TypeKind.CHAR ? left : equality.left();
+                    case CHAR ->
+                        equality.right().type().kind() == TypeKind.CHAR
+                                ? left
+                                : coercions.coerce(left, SqlType.TEXT, CastContext.IMPLICIT);
                     default -> equality.left();
                 });
         return new Expression.Case(
-                value.type(), List.of(new Expression.When(equality, Coercions.createNull(value.type()))), value);
+                value.type(),
+                List.of(new Expression.When(
+                        context.recordLowering(equality, Aggregation.IMPLIED_FORM),
+                        Coercions.createNull(value.type()))),
+                value);
     }
 }

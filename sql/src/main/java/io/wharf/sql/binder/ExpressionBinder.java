@@ -178,7 +178,13 @@ final class ExpressionBinder {
             case ExpressionSyntax.FunctionCall call ->
                 new CallBinder(this).bindCall(LegacySpellings.convertCall(context, call));
             case ExpressionSyntax.Logical logical -> bindLogical(logical);
-            case ExpressionSyntax.Negation negation -> new Expression.Not(bindCondition(negation.operand(), "NOT"));
+            case ExpressionSyntax.Negation negation -> {
+                Expression operand = bindCondition(negation.operand(), "NOT");
+                yield new Expression.Not(
+                        negation.isInfix() && negation.operand() instanceof ExpressionSyntax.In
+                                ? context.recordLowering(operand, Aggregation.IMPLIED_FORM)
+                                : operand);
+            }
             case ExpressionSyntax.NullTest test -> bindNullTest(test);
             case ExpressionSyntax.BooleanTest test -> context.recordLowering(bindBooleanTest(test), "boolean test");
             case ExpressionSyntax.In in -> bindIn(in);
@@ -305,6 +311,9 @@ final class ExpressionBinder {
                 context.getParameters().markUsedWithoutType();
             }
             Expression isNull = new Expression.IsNull(isUntypedParameter ? field : coercions.resolveUnknown(field));
+            if (test.negated()) {
+                isNull = context.recordLowering(isNull, Aggregation.IMPLIED_FORM);
+            }
             tests.add(test.negated() ? new Expression.Not(isNull) : isNull);
         }
         return Expressions.combineConjuncts(tests);

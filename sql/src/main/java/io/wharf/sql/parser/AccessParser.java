@@ -51,7 +51,7 @@ final class AccessParser {
             tokens.next();
             tokens.rejectFeature(
                     "ALTER ROLE without the name of a role", "all", "current_user", "current_role", "session_user");
-            return new AccessCommand.AlterRole(tokens.parseName(), parseRoleOptions(null));
+            return new AccessCommand.AlterRole(parseRoleName(), parseRoleOptions(null));
         } else if (tokens.accept("drop")) {
             tokens.next();
             boolean ifExists = tokens.accept("if", "exists");

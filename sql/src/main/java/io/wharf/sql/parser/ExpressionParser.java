@@ -147,7 +147,7 @@ final class ExpressionParser {
     private ExpressionSyntax parsePrefix() {
         int offset = tokens.getOffset();
         if (tokens.accept("not")) {
-            return new Negation(parseTighterThan(Precedence.AND), offset);
+            return new Negation(parseTighterThan(Precedence.AND), false, offset);
         }
         if (tokens.isAt("-") || tokens.isAt("+")) {
             String sign = tokens.next().text();
@@ -292,7 +292,7 @@ final class ExpressionParser {
                 yield new Operator(
                         negation + "~", operand, FunctionCall.of("similar_to_escape", offset, arguments), offset);
             }
-            case "in" -> negated ? new Negation(parseIn(operand, offset), offset) : parseIn(operand, offset);
+            case "in" -> negated ? new Negation(parseIn(operand, offset), true, offset) : parseIn(operand, offset);
             default -> parseBetween(operand, negated, offset);
         };
     }
