@@ -11,8 +11,7 @@ and `wharf verify` passed. After the cached files were deleted, scans failed wit
 memory. Unpaged files are verified before and after they are read. The cache compares a file's inode, size and modification time at each use, and
 every 100 ms for a mapped key index. The column cache does the same once a second. A new file's checksum comes from the bytes in memory. A file whose write-back fails is deleted.
 
-**Limit.** DuckDB scans, searches of mapped indexes and reads of mapped columns check no checksum. They do not detect a disk that silently returns wrong bytes, or a change
-during the scan. Verifying whole files for each scan would read all columns of a table instead of those that it needs.
+**Limit.** This left DuckDB scans, mapped indexes and mapped columns without checksums. See [silent damage](bug-silent-cache-damage.md).
 
 **Cost.** One `stat` for each opened file. A page read is extended to 16 KiB boundaries, and costs a CRC-32C and a copy. Not measured.
 

@@ -37,6 +37,9 @@ public interface DataFileCache {
     /** Evicts files if the disk is nearly full. */
     void releaseDiskSpace();
 
+    /** Makes {@link #openFile} verify each file once more, and download it again if it is damaged. */
+    void requireVerification();
+
     /** Returns the local copy, after a download if necessary. */
     LocalFile openFile(DataFile file);
 

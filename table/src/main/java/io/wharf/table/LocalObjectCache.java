@@ -1,15 +1,18 @@
 package io.wharf.table;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.DiskReserve;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.WriteBack;
 import io.wharf.table.key.KeyIndex;
+import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.MappedByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,6 +68,11 @@ final class LocalObjectCache {
     interface Loader {
         void writeFile(Path path) throws IOException;
 
+        /** Returns the size and checksum of the object, after it was written or verified. Only key indexes need them. */
+        default @Nullable ObjectReference describeContent() {
+            return null;
+        }
+
         /** Returns whether the file at {@code path} is known to be the object. */
         default boolean verifyFile(Path path) {
             return false;
@@ -80,6 +89,8 @@ final class LocalObjectCache {
     private long pinnedBytes;
     private int pinnedCount;
     private long indexBytes;
+    /** Each key index has a second mapping, for its block checksums. */
+    private int indexCount;
     /** The expected size of the pinned objects that are not loaded yet. */
     private long pendingBytes;
 
@@ -127,7 +138,7 @@ final class LocalObjectCache {
     private Pin openObject(String key, long expectedSizeBytes, Loader loader) {
         Pin pin = pinObject(key, expectedSizeBytes);
         try {
-            pin.path = loadEntry(pin.entry, loader);
+            pin.file = loadEntry(pin.entry, loader);
             return pin;
         } catch (RuntimeException | Error exception) {
             pin.close();
@@ -148,6 +159,40 @@ final class LocalObjectCache {
             }
             return openObject(key, objectSizeBytes, loader);
         }
+    }
+
+    /** Maps the key index that {@code opener} pins. A damaged file is loaded again, now or in the read that finds the damage. */
+    KeyIndex mapIndex(Supplier<Pin> opener) {
+        try (Pin pin = opener.get()) {
+            try {
+                return pin.mapIndex(opener);
+            } catch (WharfException exception) {
+                LOGGER.info("Cannot map cached file {}: {}", pin.getPath(), exception.getMessage());
+                pin.entry.verifiedFile = null;
+            }
+        }
+        try (Pin pin = opener.get()) {
+            return pin.mapIndex(opener);
+        }
+    }
+
+    /** Returns a loader for an object that this node computes with {@code content}. */
+    static Loader createLoader(String key, Supplier<ByteBuffer> content) {
+        return new Loader() {
+            private @Nullable ObjectReference writtenContent;
+
+            @Override
+            public void writeFile(Path path) throws IOException {
+                ByteString bytes = UnsafeByteOperations.unsafeWrap(content.get());
+                Files.copy(bytes.newInput(), path);
+                writtenContent = ObjectTransfers.describeBytes(key, bytes);
+            }
+
+            @Override
+            public @Nullable ObjectReference describeContent() {
+                return writtenContent;
+            }
+        };
     }
 
     /** Pins objects without loading them. See {@link DataFileCache#tryReserveFiles}. */
@@ -222,6 +267,11 @@ final class LocalObjectCache {
         }
     }
 
+    /** Like {@link #requireVerification(String)}, for all objects but the key indexes, whose reads are verified. */
+    synchronized void requireVerification() {
+        entries.values().stream().filter(entry -> !entry.isIndex).forEach(entry -> entry.verifiedFile = null);
+    }
+
     /** Returns the keys of the objects that are not pinned, and so are not being uploaded. */
     synchronized List<String> listKeys() {
         return entries.values().stream()
@@ -284,11 +334,10 @@ final class LocalObjectCache {
         }
     }
 
-    /** Returns the path of the entry's verified file. */
-    private Path loadEntry(Entry entry, Loader loader) {
+    private VerifiedFile loadEntry(Entry entry, Loader loader) {
         VerifiedFile file = entry.findUnchangedFile();
         if (file != null) {
-            return file.path;
+            return file;
         }
         entry.lock.lock();
         try {
@@ -301,7 +350,7 @@ final class LocalObjectCache {
                 evictObjects(capacityBytes);
                 Files.createDirectories(directory);
                 loader.writeFile(entry.path);
-                file = new VerifiedFile(entry.path, FileVersion.readVersion(entry.path));
+                file = new VerifiedFile(entry.path, FileVersion.readVersion(entry.path), loader.describeContent());
                 markLoaded(entry, file.version.sizeBytes());
                 WriteBack.scheduleFile(entry.path);
             }
@@ -317,7 +366,7 @@ final class LocalObjectCache {
             entry.lock.unlock();
         }
         evictObjects(capacityBytes);
-        return file.path;
+        return file;
     }
 
     /** Returns null, and unloads {@code entry}, unless its file is intact. */
@@ -325,7 +374,7 @@ final class LocalObjectCache {
         try {
             FileVersion version = FileVersion.readVersion(entry.path);
             if (loader.verifyFile(entry.path)) {
-                return new VerifiedFile(entry.path, version);
+                return new VerifiedFile(entry.path, version, loader.describeContent());
             }
         } catch (IOException | WharfException exception) {
             LOGGER.debug("Cannot read cached file {}", entry.path, exception);
@@ -364,7 +413,7 @@ final class LocalObjectCache {
         for (int stepsLeft = 2 * evictionQueue.size();
                 stepsLeft > 0
                         && !evictionQueue.isEmpty()
-                        && (sizeBytes > maxSizeBytes || entries.size() > MAX_ENTRY_COUNT);
+                        && (sizeBytes > maxSizeBytes || entries.size() + indexCount > MAX_ENTRY_COUNT);
                 stepsLeft--) {
             Entry entry = evictionQueue.removeFirst();
 
@@ -386,6 +435,7 @@ final class LocalObjectCache {
         entries.remove(entry.key);
         sizeBytes -= entry.sizeBytes;
         indexBytes -= entry.isIndex ? entry.sizeBytes : 0;
+        indexCount -= entry.isIndex ? 1 : 0;
         entry.mappedIndex = null;
     }
 
@@ -410,7 +460,8 @@ final class LocalObjectCache {
                 cause);
     }
 
-    private record VerifiedFile(Path path, FileVersion version) {}
+    private record VerifiedFile(
+            Path path, FileVersion version, @Nullable ObjectReference content) {}
 
     /** One object. It may be held after its eviction. */
     static final class Entry {
@@ -461,20 +512,24 @@ final class LocalObjectCache {
         }
 
         /** Maps the pinned object as a key index. The mapping outlives eviction for as long as it is reachable. */
-        private KeyIndex mapIndex() {
+        private KeyIndex mapIndex(VerifiedFile file, Supplier<KeyIndex> reloader) {
             lock.lock();
             try {
                 KeyIndex index = mappedIndex;
                 if (index == null) {
-                    try (FileChannel channel = FileChannel.open(path)) {
-                        MappedByteBuffer mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
-                        index = new KeyIndex(mapping.load());
-                    }
+                    index = new KeyIndex(MappedObjects.mapObject(
+                            Objects.requireNonNull(file.content), file.path, Suppliers.memoize(() -> {
+                                LOGGER.warn("The mapping of cached file {} is damaged", file.path);
+                                verifiedFile = null;
+                                return reloader.get().getContent();
+                            })));
                     mappedIndex = index;
                 }
                 return index;
             } catch (IOException exception) {
-                throw createIoError(path, exception);
+                throw createIoError(file.path, exception);
+            } catch (UncheckedIOException exception) {
+                throw createIoError(file.path, Objects.requireNonNull(exception.getCause()));
             } finally {
                 lock.unlock();
             }
@@ -484,26 +539,25 @@ final class LocalObjectCache {
     /** Keeps an object's file until it is closed. */
     final class Pin implements DataFileCache.LocalFile {
         private final Entry entry;
-        private Path path;
+        private @Nullable VerifiedFile file;
         private boolean closed;
 
         private Pin(Entry entry) {
             this.entry = entry;
-            this.path = entry.path;
         }
 
-        /** Maps the object as a key index. */
-        KeyIndex mapIndex() {
+        private KeyIndex mapIndex(Supplier<Pin> opener) {
             synchronized (LocalObjectCache.this) {
                 indexBytes += entry.isIndex ? 0 : entry.sizeBytes;
+                indexCount += entry.isIndex ? 0 : 1;
                 entry.isIndex = true;
             }
-            return entry.mapIndex();
+            return entry.mapIndex(Objects.requireNonNull(file), () -> LocalObjectCache.this.mapIndex(opener));
         }
 
         @Override
         public Path getPath() {
-            return path;
+            return file == null ? entry.path : file.path;
         }
 
         @Override

@@ -55,6 +55,11 @@ final class ParquetFileCache implements DataFileCache {
     }
 
     @Override
+    public void requireVerification() {
+        storage.getObjectCache().requireVerification();
+    }
+
+    @Override
     public LocalFile openFile(DataFile file) {
         return storage.openObject(((StoredFile) file).getDescriptor().getObject());
     }

@@ -8,8 +8,6 @@ import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.ObjectReference;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,18 +81,14 @@ final class RemoteKeyIndex {
                         .admitDownload(ObjectKind.BLOOM_FILTER, cacheKey, range.length(), range.length())) {
             return null;
         }
-        try (LocalObjectCache.Pin pin = storage.getObjectCache().downloadObject(cacheKey, range.length(), path -> {
-            ByteBuffer content = readRanges(List.of(range)).getFirst();
-            try (FileChannel channel =
-                    FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                while (content.hasRemaining()) {
-                    channel.write(content);
-                }
-            }
-        })) {
-            filterEntry = storage.getObjectCache().findEntry(cacheKey);
-            return pin.mapIndex();
-        }
+        LocalObjectCache cache = storage.getObjectCache();
+        KeyIndex filter = cache.mapIndex(() -> cache.downloadObject(
+                cacheKey,
+                range.length(),
+                LocalObjectCache.createLoader(
+                        cacheKey, () -> readRanges(List.of(range)).getFirst())));
+        filterEntry = cache.findEntry(cacheKey);
+        return filter;
     }
 
     private @Nullable KeyIndex findMappedFilter() {

@@ -16,7 +16,7 @@ import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -222,12 +222,10 @@ final class StoredFile implements DataFile, SegmentRows {
         if (index != null) {
             return index;
         }
-        try (LocalObjectCache.Pin pin = hasStoredKeyIndex(descriptor, keyColumns)
-                ? storage.openObject(descriptor.getKeyIndex().getObject())
-                : openLocalKeyIndex()) {
-
-            return pin.mapIndex();
-        }
+        return storage.getObjectCache()
+                .mapIndex(() -> hasStoredKeyIndex(descriptor, keyColumns)
+                        ? storage.openObject(descriptor.getKeyIndex().getObject())
+                        : openLocalKeyIndex());
     }
 
     /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
@@ -268,12 +266,13 @@ final class StoredFile implements DataFile, SegmentRows {
     }
 
     private LocalObjectCache.Pin openLocalKeyIndex() {
-        return storage.getObjectCache().openObject(getKeyIndexCacheKey(), path -> {
+        String cacheKey = getKeyIndexCacheKey();
+        return storage.getObjectCache().openObject(cacheKey, LocalObjectCache.createLoader(cacheKey, () -> {
             RowBatch keys = RowBatch.concatenate(
                     ColumnLists.listColumnTypes(keyColumns),
                     readColumns(keyColumns).readAllBatches());
-            Files.write(path, KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
-        });
+            return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
+        }));
     }
 
     @Override

@@ -235,14 +235,29 @@ public final class TableStorage implements AutoCloseable {
             public boolean verifyFile(Path path) {
                 return ObjectTransfers.isCopy(object, path);
             }
+
+            @Override
+            public ObjectReference describeContent() {
+                return object;
+            }
         });
     }
 
     /** Creates an object in the cache with {@code writer}, and uploads it. */
     ObjectReference createObject(String key, ContentWriter writer) {
         ObjectReference.Builder object = ObjectReference.newBuilder();
-        try (LocalObjectCache.Pin pin =
-                objectCache.openObject(key, path -> object.mergeFrom(writeObject(key, path, writer)))) {
+        LocalObjectCache.Loader loader = new LocalObjectCache.Loader() {
+            @Override
+            public void writeFile(Path path) throws IOException {
+                object.mergeFrom(writeObject(key, path, writer));
+            }
+
+            @Override
+            public ObjectReference describeContent() {
+                return object.build();
+            }
+        };
+        try (LocalObjectCache.Pin pin = objectCache.openObject(key, loader)) {
             transfers.uploadFile(object.build(), pin.getPath());
             return object.build();
         }

@@ -2,6 +2,7 @@ package io.wharf.executor.general;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
@@ -96,8 +97,13 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
                 return new RowStream() {
                     @Override
                     public @Nullable RowBatch readBatch() {
-                        RowBatch batch = rows.readBatch();
-                        return batch == null ? null : outputs.restoreBatch(batch);
+                        try {
+                            RowBatch batch = rows.readBatch();
+                            return batch == null ? null : outputs.restoreBatch(batch);
+                        } catch (WharfException failure) {
+                            reportCacheDamage(failure);
+                            throw failure;
+                        }
                     }
 
                     @Override
@@ -172,7 +178,29 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
                 && !query.hasStreamedScan();
     }
 
+    /** A query that finds a damaged cache file before its first rows runs once more. */
     private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
+        try {
+            return startAttempt(query, prefix, types, cancellation);
+        } catch (WharfException failure) {
+            if (!reportCacheDamage(failure)) {
+                throw failure;
+            }
+            return startAttempt(query, prefix, types, cancellation);
+        }
+    }
+
+    /** Returns whether {@code failure} is due to a damaged file. The disk may have damaged others, so all are verified again. */
+    @CanIgnoreReturnValue
+    private boolean reportCacheDamage(WharfException failure) {
+        boolean isDamage = failure.getSqlState() == SqlState.DATA_CORRUPTED;
+        if (isDamage) {
+            fileCache.requireVerification();
+        }
+        return isDamage;
+    }
+
+    private RowStream startAttempt(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
         LocalFiles files = new LocalFiles(fileCache);
         try {
             query.reserveFiles(files);

@@ -68,15 +68,15 @@ final class Lane implements AutoCloseable {
     }
 
     /**
-     * Runs {@code start}, and once more if the worker exits meanwhile. Reruns go one at a time, so that the query that
+     * Runs {@code start}, and {@code rerun} if the worker exits meanwhile. Reruns go one at a time, so that the query that
      * crashed the worker does not also fail the reruns of the others.
      */
-    void runWithRerun(Cancellation cancellation, Runnable start) {
+    void runWithRerun(Cancellation cancellation, Runnable start, Runnable rerun) {
         try {
             start.run();
         } catch (WorkerLostException firstLoss) {
             try {
-                reruns.runWithPermit(true, cancellation, start);
+                reruns.runWithPermit(true, cancellation, rerun);
             } catch (WorkerLostException secondLoss) {
                 throw secondLoss.getError();
             }

@@ -11,6 +11,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.DuckDbRelation;
+import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.executor.printer.JavaCall;
 import io.wharf.executor.worker.PrintedQuery;
 import io.wharf.executor.worker.WorkerConnection;
@@ -18,14 +19,17 @@ import io.wharf.executor.worker.WorkerMessage;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.table.DataFileCache;
+import io.wharf.table.ScannedFile;
 import io.wharf.table.Segment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +52,7 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     private final Map<Integer, Function<RowBatch, ColumnVector>> evaluatorsByCallbackIndex = new HashMap<>();
     private final Map<Long, StreamedRelation> streamedRelationsById = new HashMap<>();
     private final Map<Long, DownloadWindow> windowsByPassId = new HashMap<>();
+    private final Set<ScannedFile> scannedFiles = new LinkedHashSet<>();
     private boolean closed;
     private volatile boolean hasSideEffects;
 
@@ -116,8 +121,14 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                 List.of(fileIndexSql, positionSql));
     }
 
+    /** Makes the worker verify {@code file}, and returns its path as a literal. */
+    String addScannedFile(ScannedFile file) {
+        scannedFiles.add(file);
+        return DuckDbTypes.quoteString(file.path());
+    }
+
     PrintedQuery createQuery(String sql, List<SqlType> types) {
-        return new PrintedQuery(sql, types, relations, callbacks);
+        return new PrintedQuery(sql, types, relations, callbacks, List.copyOf(scannedFiles));
     }
 
     @Override

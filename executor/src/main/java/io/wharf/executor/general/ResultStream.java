@@ -61,7 +61,7 @@ final class ResultStream implements RowStream {
             List<SqlType> types,
             boolean orderPreserved,
             @Nullable Duration timeout) {
-        Supplier<WorkerMessage> prepareRequest = () -> {
+        Function<Boolean, WorkerMessage> prepareRequest = isRerun -> {
             QueryResources resources = new QueryResources(lane, new SharedVectors());
             releaseActions.push(resources::close);
             hasSideEffects = resources::hasSideEffects;
@@ -75,9 +75,12 @@ final class ResultStream implements RowStream {
             });
             releaseActions.push(cancellation.addListener(this::interruptIfDue)::close);
             source = request -> acquired.requestRows(request, resources);
-            return new WorkerMessage.StartQuery(query, orderPreserved);
+            return new WorkerMessage.StartQuery(query, orderPreserved, isRerun);
         };
-        lane.runWithRerun(cancellation, () -> fillBuffer(false, prepareRequest));
+        lane.runWithRerun(
+                cancellation,
+                () -> fillBuffer(false, () -> prepareRequest.apply(false)),
+                () -> fillBuffer(false, () -> prepareRequest.apply(true)));
         if (clearDeadline() && source != null) {
             close();
             throw new WharfException(SqlState.QUERY_CANCELED, "the query exceeded the timeout " + timeout);

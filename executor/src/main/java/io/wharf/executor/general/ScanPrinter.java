@@ -11,6 +11,7 @@ import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.ScannedFile;
 import io.wharf.table.Segment;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -115,12 +116,10 @@ final class ScanPrinter {
                             segments, segment -> Long.toString(segment.data().getFirstRowId())) + " AS BIGINT[])["
                     + FILE_INDEX + " + 1] + file_row_number");
         }
-        String paths = printList(
-                segments,
-                segment -> DuckDbTypes.quoteString(localPaths
-                        .apply((DataFile) segment.data())
-                        .toAbsolutePath()
-                        .toString()));
+        String paths = printList(segments, segment -> {
+            DataFile file = (DataFile) segment.data();
+            return fileResources.addScannedFile(ScannedFile.describeScan(file, localPaths.apply(file), columns));
+        });
         // Only with union_by_name does DuckDB plan with the row counts and statistics of all files. It then opens them
         // first.
         boolean mergesStatistics = segments.size() > 1 && segments.size() <= MAX_PLANNED_FILE_COUNT;

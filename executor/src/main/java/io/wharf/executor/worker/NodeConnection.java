@@ -42,11 +42,13 @@ final class NodeConnection {
     private volatile @Nullable DuckDbConnection connection;
     private @Nullable QueryInputs inputs;
     private @Nullable RowStream result;
+    private ScanVerifier verifier;
 
     private NodeConnection(QueryWorker worker, MessageChannel channel) {
         this.worker = worker;
         this.channel = channel;
         this.node = new NodeClient(channel);
+        this.verifier = new ScanVerifier(worker, node, List.of());
     }
 
     static void startServing(QueryWorker worker, MessageChannel channel, String token) {
@@ -83,11 +85,21 @@ final class NodeConnection {
         try {
             try {
                 if (request instanceof WorkerMessage.StartQuery start) {
+                    verifier = new ScanVerifier(worker, node, start.query().files());
+                    if (start.isRerun()) {
+                        // A damaged file can crash DuckDB.
+                        verifier.verifyFiles();
+                    }
                     startQuery(start.query(), start.orderPreserved());
                 }
-                return fetchRows();
+                return fetchVerifiedRows();
             } catch (RuntimeException | Error failure) {
-                closeQuery();
+                try {
+                    closeQuery();
+                } finally {
+                    // Wrong values can cause any error.
+                    verifier.verifyFiles();
+                }
                 throw failure;
             }
         } catch (WharfException error) {
@@ -101,10 +113,20 @@ final class NodeConnection {
     private void startQuery(PrintedQuery query, boolean orderPreserved) {
         DuckDbConnection current = Objects.requireNonNullElseGet(connection, worker.getInstance()::connect);
         connection = current;
-        inputs = new QueryInputs(worker, node, query);
+        inputs = new QueryInputs(worker, node, query, verifier);
         current.setFunctionContext(inputs);
         current.setOrderPreserved(orderPreserved);
         result = current.query(query.sql(), query.types());
+    }
+
+    private WorkerMessage.Rows fetchVerifiedRows() {
+        WorkerMessage.Rows rows = fetchRows();
+        if (rows.isLast()) {
+            verifier.verifyFiles();
+        } else {
+            verifier.verifyFilesIfDue();
+        }
+        return rows;
     }
 
     private WorkerMessage.Rows fetchRows() {

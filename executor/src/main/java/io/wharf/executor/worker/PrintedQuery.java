@@ -2,11 +2,13 @@ package io.wharf.executor.worker;
 
 import io.wharf.data.SqlType;
 import io.wharf.executor.printer.JavaCall;
+import io.wharf.table.ScannedFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** DuckDB SQL with result columns of {@code types}, and the relations and callbacks that it refers to. */
-public record PrintedQuery(String sql, List<SqlType> types, List<Relation> relations, List<Callback> callbacks) {
+/** DuckDB SQL with result columns of {@code types}, and the relations, callbacks and files that it refers to. */
+public record PrintedQuery(
+        String sql, List<SqlType> types, List<Relation> relations, List<Callback> callbacks, List<ScannedFile> files) {
     /** The index of a callback's first real argument. The argument before it is its index in {@code callbacks}. */
     public static final int FIRST_ARGUMENT_INDEX = 1;
 

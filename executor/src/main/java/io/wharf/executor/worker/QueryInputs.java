@@ -19,10 +19,12 @@ import java.util.stream.Stream;
 final class QueryInputs implements AutoCloseable {
     private final QueryWorker worker;
     private final NodeClient node;
+    private final ScanVerifier verifier;
     private final List<Function<RowBatch, ColumnVector>> callbacks = new ArrayList<>();
     private final List<DuckDbRelation> relations = new ArrayList<>();
 
-    QueryInputs(QueryWorker worker, NodeClient node, PrintedQuery query) {
+    QueryInputs(QueryWorker worker, NodeClient node, PrintedQuery query, ScanVerifier verifier) {
+        this.verifier = verifier;
         this.worker = worker;
         this.node = node;
         for (PrintedQuery.Callback callback : query.callbacks()) {
@@ -66,7 +68,11 @@ final class QueryInputs implements AutoCloseable {
         return switch (relation.source()) {
             case PrintedQuery.MemorySegments source -> () -> new BatchSource(streamSegments(source));
             case PrintedQuery.StreamedFiles files ->
-                () -> new StreamedScan(node, relation.id(), files.fileCount(), this::startFileQuery);
+                () -> new StreamedScan(
+                        node,
+                        relation.id(),
+                        files.fileCount(),
+                        query -> verifier.startStreamedFile(query.files().getFirst(), () -> startFileQuery(query)));
         };
     }
 
@@ -95,7 +101,7 @@ final class QueryInputs implements AutoCloseable {
         QueryWorker fileReader = worker.getFileReader();
         DuckDbConnection connection = fileReader.getInstance().connect();
         try {
-            connection.setFunctionContext(new QueryInputs(fileReader, node, query));
+            connection.setFunctionContext(new QueryInputs(fileReader, node, query, verifier));
             return connection.queryChunks(query.sql(), query.types());
         } catch (RuntimeException failure) {
             connection.close();

@@ -1,6 +1,7 @@
 package io.wharf.executor.worker;
 
 import com.google.common.reflect.Reflection;
+import io.wharf.common.IdleThreads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -23,6 +24,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +43,17 @@ public final class QueryWorker {
     private final VectorCache vectorCache;
     private final Set<String> functionNames = new HashSet<>();
     private final WorkerSettings settings;
+    private final Executor verifierThreads;
     private volatile @Nullable QueryWorker fileReader;
 
     private QueryWorker(WorkerSettings settings, VectorCache vectorCache) {
         this.settings = settings;
         this.vectorCache = vectorCache;
+        ThreadFactory threads =
+                Thread.ofPlatform().name("verifier-", 0).daemon().factory();
+        verifierThreads = settings.idlePriority()
+                ? Executors.newCachedThreadPool(IdleThreads.wrapFactory(threads))
+                : Runnable::run;
         instance = DuckDbInstance.open(new DuckDbSettings(
                 settings.threadCount(),
                 settings.memoryLimitBytes(),
@@ -89,6 +99,15 @@ public final class QueryWorker {
                     vectorCache);
         }
         return fileReader;
+    }
+
+    /** Returns an executor with the priority of the queries. */
+    Executor getVerifierThreads() {
+        return verifierThreads;
+    }
+
+    int getThreadCount() {
+        return settings.threadCount();
     }
 
     VectorCache getVectorCache() {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Closing the connection cancels its query.
  */
 public sealed interface WorkerMessage {
-    record StartQuery(PrintedQuery query, boolean orderPreserved) implements WorkerMessage {}
+    /** With {@code isRerun}, an earlier run has lost its worker. */
+    record StartQuery(PrintedQuery query, boolean orderPreserved, boolean isRerun) implements WorkerMessage {}
 
     record FetchRows() implements WorkerMessage {}
 

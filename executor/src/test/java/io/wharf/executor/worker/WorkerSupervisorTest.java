@@ -31,9 +31,9 @@ class WorkerSupervisorTest {
 
     private static Object queryValue(WorkerSupervisor supervisor, String sql) {
         try (WorkerConnection connection = supervisor.acquireConnection(new Cancellation())) {
-            PrintedQuery query = new PrintedQuery(sql, List.of(SqlType.BIGINT), List.of(), List.of());
+            PrintedQuery query = new PrintedQuery(sql, List.of(SqlType.BIGINT), List.of(), List.of(), List.of());
             return connection
-                    .requestRows(new WorkerMessage.StartQuery(query, true), _ -> null)
+                    .requestRows(new WorkerMessage.StartQuery(query, true, false), _ -> null)
                     .batches()
                     .getFirst()
                     .getColumn(0)

@@ -2,6 +2,7 @@ package io.wharf.table.key;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.util.function.IntToLongFunction;
 
 /**
  * The arithmetic of a key index's blocked Bloom filter. A key sets up to four bits in each of the two words of one block,
@@ -26,11 +27,17 @@ final class BloomFilter {
         buffer.putLong(offset + Long.BYTES, buffer.getLong(offset + Long.BYTES) | computeSecondMask(hash));
     }
 
-    /** Returns 0 if the filter at {@code filterOffset} of {@code buffer} may contain the key with {@code hash} and the masks. */
+    /** Returns 0 if the filter at {@code filterOffset} of {@code wordsByOffset} may contain the key with {@code hash} and the masks. */
     static long findMissingBits(
-            ByteBuffer buffer, int filterOffset, int blockCount, long hash, long firstMask, long secondMask) {
+            IntToLongFunction wordsByOffset,
+            int filterOffset,
+            int blockCount,
+            long hash,
+            long firstMask,
+            long secondMask) {
         int offset = filterOffset + computeBlockIndex(hash, blockCount) * BLOCK_BYTES;
-        return (firstMask & ~buffer.getLong(offset)) | (secondMask & ~buffer.getLong(offset + Long.BYTES));
+        return (firstMask & ~wordsByOffset.applyAsLong(offset))
+                | (secondMask & ~wordsByOffset.applyAsLong(offset + Long.BYTES));
     }
 
     static long computeHash(long code) {

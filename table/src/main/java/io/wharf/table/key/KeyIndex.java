@@ -1,8 +1,8 @@
 package io.wharf.table.key;
 
 import io.wharf.data.vector.BytesVector;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * a match is confirmed by comparing the keys' bytes. Immutable and thread-safe.
  */
 public final class KeyIndex {
-    private final ByteBuffer buffer;
+    private final CheckedBuffer buffer;
     private final KeyIndexLayout layout;
     private final int bloomBlockCount;
     private final int fencesOffset;
@@ -28,18 +28,27 @@ public final class KeyIndex {
      * Reads {@code content}, typically a memory-mapped file, in place. If it ends with the Bloom filter, the index serves
      * only as the argument of {@link ProbeKeys#visitCodes}.
      */
-    public KeyIndex(ByteBuffer content) {
+    public KeyIndex(CheckedBuffer content) {
         this(content, null);
     }
 
-    KeyIndex(ByteBuffer content, int @Nullable [] filePositions) {
+    /** Reads {@code content}, which is in the heap. */
+    public KeyIndex(ByteBuffer content) {
+        this(CheckedBuffer.wrapBuffer(content));
+    }
+
+    KeyIndex(CheckedBuffer content, int @Nullable [] filePositions) {
         this.filePositions = filePositions;
-        buffer = content.duplicate().order(ByteOrder.LITTLE_ENDIAN);
-        layout = KeyIndexLayout.readHeader(buffer);
+        buffer = content;
+        layout = KeyIndexLayout.readHeader(buffer.readRange(0, KeyIndexLayout.HEADER_BYTES));
         bloomBlockCount = BloomFilter.computeBlockCount(layout.keyCount());
         fencesOffset = layout.getFencesOffset();
         codesOffset = layout.getCodesOffset();
         positionsOffset = layout.getPositionsOffset();
+    }
+
+    public CheckedBuffer getContent() {
+        return buffer;
     }
 
     /** Gives each pending key in {@code [fromRank, toRank)} that has a live row the address of that row. */
@@ -80,7 +89,7 @@ public final class KeyIndex {
     void visitCandidates(KeyLookup lookup, int fromRank, int toRank, IntConsumer consumer) {
         for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
             long candidates = lookup.probeFilter(
-                    buffer,
+                    buffer::getLong,
                     KeyIndexLayout.HEADER_BYTES,
                     bloomBlockCount,
                     wordIndex,
@@ -108,13 +117,14 @@ public final class KeyIndex {
     }
 
     long getCode(int entry) {
-        return layout.readCode(buffer, codesOffset, entry);
+        return layout.narrowCodes()
+                ? layout.minimumCode() + Integer.toUnsignedLong(buffer.getInt(codesOffset + entry * Integer.BYTES))
+                : buffer.getLong(codesOffset + entry * Long.BYTES);
     }
 
     void copyCodes(int startEntry, int count, long[] codes) {
         int width = layout.narrowCodes() ? Integer.BYTES : Long.BYTES;
-        ByteBuffer storedCodes =
-                buffer.slice(codesOffset + startEntry * width, count * width).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer storedCodes = buffer.readRange(codesOffset + startEntry * width, count * width);
         if (layout.narrowCodes()) {
             int[] distances = new int[count];
             storedCodes.asIntBuffer().get(distances);
@@ -138,7 +148,7 @@ public final class KeyIndex {
     boolean mightContain(long code) {
         long hash = BloomFilter.computeHash(code);
         return BloomFilter.findMissingBits(
-                        buffer,
+                        buffer::getLong,
                         KeyIndexLayout.HEADER_BYTES,
                         bloomBlockCount,
                         hash,
@@ -213,6 +223,6 @@ public final class KeyIndex {
         int stringIndex = filePositions == null ? position : Arrays.binarySearch(filePositions, position);
         int entryOffset = layout.getStringOffsetsOffset() + stringIndex * Integer.BYTES;
         int start = buffer.getInt(entryOffset);
-        return buffer.slice(layout.getStringsOffset() + start, buffer.getInt(entryOffset + Integer.BYTES) - start);
+        return buffer.readRange(layout.getStringsOffset() + start, buffer.getInt(entryOffset + Integer.BYTES) - start);
     }
 }

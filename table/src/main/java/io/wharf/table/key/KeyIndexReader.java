@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.encoding.CheckedBuffer;
 import io.wharf.table.encoding.RangeReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public final class KeyIndexReader {
                 layout.hasStrings() ? readStrings(rows) : null,
                 null);
         return Optional.of(new KeyIndex(
-                ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(keys)),
+                CheckedBuffer.wrapBuffer(ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(keys))),
                 rows.stream().mapToInt(Row::position).toArray()));
     }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,11 @@ public final class KeyLookup {
             }
             for (int wordIndex = 0; wordIndex < unfoundBits.length; wordIndex++) {
                 result.bits[wordIndex] = probeFilter(
-                        blocks, 0, blocks.capacity() / BloomFilter.BLOCK_BYTES, wordIndex, unfoundBits[wordIndex]);
+                        blocks::getLong,
+                        0,
+                        blocks.capacity() / BloomFilter.BLOCK_BYTES,
+                        wordIndex,
+                        unfoundBits[wordIndex]);
             }
             filterResults.put(member.filter(), result);
         }
@@ -207,14 +212,14 @@ public final class KeyLookup {
     }
 
     /** Returns those {@code bits} of {@code wordIndex} whose keys a Bloom filter may contain. No branch depends on the filter, so the cache misses overlap. */
-    long probeFilter(ByteBuffer buffer, int filterOffset, int blockCount, int wordIndex, long bits) {
+    long probeFilter(IntToLongFunction wordsByOffset, int filterOffset, int blockCount, int wordIndex, long bits) {
         long[] probes = getBloomProbes();
         long matches = 0;
         for (long remaining = bits; remaining != 0; remaining &= remaining - 1) {
             int bitIndex = Long.numberOfTrailingZeros(remaining);
             int probeIndex = 3 * (wordIndex * Long.SIZE + bitIndex);
             long missingBits = BloomFilter.findMissingBits(
-                    buffer,
+                    wordsByOffset,
                     filterOffset,
                     blockCount,
                     probes[probeIndex],

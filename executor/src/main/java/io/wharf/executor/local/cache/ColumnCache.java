@@ -98,6 +98,13 @@ public final class ColumnCache implements AutoCloseable {
             }
 
             @Override
+            public void evictColumn(ColumnStorage.Allocation allocation) {
+                file.listColumns().stream()
+                        .filter(cached -> cached.getAllocation().equals(allocation))
+                        .forEach(file::evictColumn);
+            }
+
+            @Override
             public void recordWriteFailure() {
                 lastLookupFailureSeconds = getClockSeconds();
                 if (ColumnEvictor.getPriority(file, file.getColumn(column)) == ColumnEvictor.SCAN_PRIORITY) {

@@ -1,11 +1,13 @@
 package io.wharf.executor.local.cache;
 
+import com.google.common.collect.Iterables;
 import io.wharf.common.DiskReserve;
 import io.wharf.common.WriteBack;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFile;
 import io.wharf.table.FileVersion;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +58,9 @@ final class ColumnStorage {
         void evictOthers();
 
         void recordWriteFailure();
+
+        /** Evicts the column that has {@code allocation}, if it is still cached. */
+        void evictColumn(Allocation allocation);
     }
 
     ColumnStorage(ColumnCache.Settings settings) {
@@ -124,13 +130,18 @@ final class ColumnStorage {
 
         /** Throws {@link FallbackException} if there is no space. */
         @Override
-        public List<ByteBuffer> storeBuffers(List<ByteBuffer> buffers) {
+        public List<CheckedBuffer> storeBuffers(List<ByteBuffer> buffers) {
             long sizeBytes = buffers.stream().mapToLong(ByteBuffer::capacity).sum();
             if (prefersHeap && sizeBytes <= getFreeHeapBytes()) {
                 addHeapBytes(sizeBytes);
-                return buffers;
+                return HEAP.storeBuffers(buffers);
             }
-            long chargedBytes = Math.max(sizeBytes, maxDiskBytes / MAX_MAPPING_COUNT);
+            List<ByteBuffer> checksums =
+                    buffers.stream().map(CheckedBuffer::computeChecksums).toList();
+            long chargedBytes = Math.max(
+                    sizeBytes
+                            + checksums.stream().mapToLong(ByteBuffer::capacity).sum(),
+                    maxDiskBytes / MAX_MAPPING_COUNT);
             updateDiskCapacity();
             boolean exceedsBudget = diskBytes.addAndGet(chargedBytes) > diskCapacityBytes;
             if (exceedsBudget) {
@@ -142,9 +153,11 @@ final class ColumnStorage {
                 if (exceedsBudget && getFreeDiskBytes() < 0) {
                     throw new IOException("no space for %d bytes".formatted(sizeBytes));
                 }
-                MemorySegment mapping = writeAndMap(path, buffers, chargedBytes);
+                MemorySegment mapping = writeAndMap(path, Iterables.concat(buffers, checksums), chargedBytes);
                 WriteBack.scheduleFile(path);
-                return sliceMapping(mapping, buffers);
+                return sliceMapping(mapping, buffers, sizeBytes, () -> {
+                    throw evictDamagedColumn(path);
+                });
             } catch (IOException exception) {
                 diskBytes.addAndGet(-chargedBytes);
                 deleteFile(path);
@@ -153,6 +166,14 @@ final class ColumnStorage {
                 }
                 throw new FallbackException("cannot write column file %s: %s".formatted(path, exception.getMessage()));
             }
+        }
+
+        /** Returns the error of a read of an evicted column, after which a query starts again. */
+        private IllegalStateException evictDamagedColumn(Path path) {
+            LOGGER.warn("Column file {} is damaged, and is built again", path);
+            owner.evictColumn(this);
+            close();
+            return new IllegalStateException("column file " + path + " is damaged");
         }
 
         /** Returns whether one of the mapped files was changed or deleted. It checks them once for each {@code clockSeconds}. */
@@ -199,7 +220,8 @@ final class ColumnStorage {
         }
 
         /** It writes through the channel, since a full disk would be a fatal signal in a write through the mapping. */
-        private MemorySegment writeAndMap(Path path, List<ByteBuffer> buffers, long chargedBytes) throws IOException {
+        private MemorySegment writeAndMap(Path path, Iterable<ByteBuffer> buffers, long chargedBytes)
+                throws IOException {
             try (FileChannel channel = FileChannel.open(
                     path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                 for (ByteBuffer buffer : buffers) {
@@ -226,14 +248,21 @@ final class ColumnStorage {
         }
     }
 
-    /** Touches the pages first, so that queries take no page faults while the file stays in memory. */
-    private static List<ByteBuffer> sliceMapping(MemorySegment mapping, List<ByteBuffer> buffers) {
+    /** Touches the pages first, so that queries take no page faults while the file stays in memory. The checksums follow the {@code contentBytes} of {@code buffers}. */
+    private static List<CheckedBuffer> sliceMapping(
+            MemorySegment mapping, List<ByteBuffer> buffers, long contentBytes, Supplier<CheckedBuffer> reloader) {
         mapping.load();
-        List<ByteBuffer> slices = new ArrayList<>();
+        List<CheckedBuffer> slices = new ArrayList<>();
         long offset = 0;
+        long checksumOffset = contentBytes;
         for (ByteBuffer buffer : buffers) {
-            slices.add(mapping.asSlice(offset, buffer.capacity()).asByteBuffer());
+            int checksumBytes = CheckedBuffer.computeChecksumBytes(buffer.capacity());
+            slices.add(CheckedBuffer.wrapMapping(
+                    mapping.asSlice(offset, buffer.capacity()).asByteBuffer(),
+                    mapping.asSlice(checksumOffset, checksumBytes).asByteBuffer(),
+                    reloader));
             offset += buffer.capacity();
+            checksumOffset += checksumBytes;
         }
         return slices;
     }

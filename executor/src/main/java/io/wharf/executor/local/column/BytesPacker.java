@@ -7,6 +7,7 @@ import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.OutputBuffer;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.table.encoding.CheckedBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class BytesPacker extends ColumnPacker {
     @Override
     ColumnPacker.Result finishColumn(BufferStore store) {
         List<ByteBuffer> entries = finishEntries();
-        List<ByteBuffer> buffers = store.storeBuffers(List.of(packNullFlags(), entries.get(0), entries.get(1)));
+        List<CheckedBuffer> buffers = store.storeBuffers(List.of(packNullFlags(), entries.get(0), entries.get(1)));
         return new ColumnPacker.Result(new PackedBytesColumn(this, getSize(), buffers), ZoneMap.EMPTY);
     }
 }

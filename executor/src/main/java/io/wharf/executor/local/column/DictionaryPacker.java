@@ -7,6 +7,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.table.encoding.CheckedBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -65,7 +66,7 @@ final class DictionaryPacker extends ColumnPacker {
         BytesPacker entryPacker = new BytesPacker(entryType);
         entryPacker.addValues(entries.getKeys().getColumn(0));
         List<ByteBuffer> packedEntries = entryPacker.finishEntries();
-        List<ByteBuffer> buffers = store.storeBuffers(
+        List<CheckedBuffer> buffers = store.storeBuffers(
                 List.of(packNullFlags(), packedEntries.get(0), packedEntries.get(1), codes.finishBuffer()));
         return new ColumnPacker.Result(new PackedBytesColumn(this, entries.getGroupCount(), buffers), ZoneMap.EMPTY);
     }

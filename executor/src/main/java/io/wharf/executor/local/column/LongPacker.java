@@ -3,6 +3,7 @@ package io.wharf.executor.local.column;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,11 +77,11 @@ final class LongPacker {
             pendingNulls[index] = false;
         }
         mayHaveNulls = false;
-        leaves.add(new PackedLongs(PackedLongs.packValues(
+        leaves.add(new PackedLongs(CheckedBuffer.wrapBuffer(PackedLongs.packValues(
                 count,
                 bounds.minimum(),
                 bounds.maximum(),
-                (start, length, block) -> System.arraycopy(pendingValues, start, block, 0, length))));
+                (start, length, block) -> System.arraycopy(pendingValues, start, block, 0, length)))));
         leafBounds.add(bounds);
     }
 }

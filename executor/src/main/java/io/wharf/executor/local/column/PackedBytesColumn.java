@@ -1,9 +1,11 @@
 package io.wharf.executor.local.column;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.wharf.data.VectorKind;
 import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.vector.VectorBuilder;
-import java.nio.ByteBuffer;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,13 @@ final class PackedBytesColumn extends PackedColumn {
     private final boolean boxed;
     private final int entryCount;
     private final PackedLongs offsets;
-    private final ByteBuffer bytes;
+    private final CheckedBuffer bytes;
 
     /** The entry of each position, or null if each position has its own. */
     private final @Nullable PackedLongs codes;
 
     /** {@code buffers} hold the NULL flags, the offsets and bytes of the entries, and any codes. */
-    PackedBytesColumn(ColumnPacker packer, int entryCount, List<ByteBuffer> buffers) {
+    PackedBytesColumn(ColumnPacker packer, int entryCount, List<CheckedBuffer> buffers) {
         super(packer, buffers.get(0));
         this.boxed = packer.getType().getVectorKind() == VectorKind.OBJECT;
         this.entryCount = entryCount;
@@ -28,7 +30,7 @@ final class PackedBytesColumn extends PackedColumn {
         this.codes = buffers.size() > 3 ? new PackedLongs(buffers.get(3)) : null;
     }
 
-    private PackedBytesColumn(PackedBytesColumn original, List<ByteBuffer> buffers) {
+    private PackedBytesColumn(PackedBytesColumn original, List<CheckedBuffer> buffers) {
         super(original, buffers);
         this.boxed = original.boxed;
         this.entryCount = original.entryCount;
@@ -49,20 +51,35 @@ final class PackedBytesColumn extends PackedColumn {
         }
         offsets.gatherLongs(entries, 0, entries.length, 0, slots);
         for (int index = 0; index < entries.length; index++) {
-            if (isNull(positions[start + index])) {
+            entries[index]++;
+        }
+        int[] endOffsets = offsets.gatherInts(entries, 0, entries.length);
+        CheckedBuffer content = prepareBytes(slots, endOffsets);
+        PackedLongs nulls = prepareNullFlags(positions, start, end);
+        for (int index = 0; index < entries.length; index++) {
+            if (isFlagged(nulls, positions[start + index])) {
                 builder.appendNull();
                 continue;
             }
             int offset = (int) slots[index];
-            int length = offsets.getInt(entries[index] + 1) - offset;
+            int length = endOffsets[index] - offset;
             if (boxed) {
                 byte[] value = new byte[length];
-                bytes.get(offset, value);
+                content.copyRange(offset, length, value, 0);
                 BinaryFormat.appendValue(value, 0, length, builder);
             } else {
-                builder.appendBytes(bytes, offset, length);
+                content.copyRange(offset, length, builder.reserveBytes(length, 1), builder.getByteCount());
+                builder.appendReservedBytes(length);
             }
         }
+    }
+
+    private CheckedBuffer prepareBytes(long[] startOffsets, int[] endOffsets) {
+        if (!bytes.isMapped() || endOffsets.length == 0) {
+            return bytes;
+        }
+        int startOffset = (int) Longs.min(startOffsets);
+        return bytes.prepareRange(startOffset, Ints.max(endOffsets) - startOffset, endOffsets.length);
     }
 
     @Override

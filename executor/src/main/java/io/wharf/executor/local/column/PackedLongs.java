@@ -1,14 +1,12 @@
 package io.wharf.executor.local.column;
 
-import com.google.common.base.Preconditions;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
-import java.nio.MappedByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** Longs stored as fixed-width bit fields, relative to their minimum. */
 final class PackedLongs {
@@ -18,7 +16,8 @@ final class PackedLongs {
     /** The minimum, the bit width and the size. */
     private static final int HEADER_BYTES = 2 * Long.BYTES;
 
-    private static final long MAX_DENSE_STRIDE = 8;
+    /** Fewer values are read one by one. */
+    private static final int MIN_PREPARED_COUNT = 3;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -39,23 +38,25 @@ final class PackedLongs {
     /** The lowest bit of each field that one load reads whole. */
     private final long lowBits;
 
-    /** The content, unless it is {@code mapped}. Loads from these exact types are inlined, unlike those from a ByteBuffer. */
-    private final byte[] array;
-
-    private final @Nullable MappedByteBuffer mapped;
+    private final CheckedBuffer content;
 
     /** {@code buffer} has the content that {@link #packValues} returned. */
-    PackedLongs(ByteBuffer buffer) {
-        buffer.order(ByteOrder.LITTLE_ENDIAN);
-        Preconditions.checkArgument(
-                buffer.isDirect() || buffer.arrayOffset() == 0, "buffer must start at index 0 of its array");
-        this.mapped = buffer.isDirect() ? (MappedByteBuffer) buffer : null;
-        this.array = buffer.isDirect() ? new byte[0] : buffer.array();
+    PackedLongs(CheckedBuffer buffer) {
+        this.content = buffer;
         this.minimum = buffer.getLong(0);
         this.bitWidth = buffer.getInt(Long.BYTES);
         this.size = buffer.getInt(Long.BYTES + Integer.BYTES);
         this.mask = -1L >>> (Long.SIZE - bitWidth);
         this.lowBits = bitWidth == Long.SIZE ? 1 : ((1L << (MAX_UNALIGNED_WIDTH / bitWidth * bitWidth)) - 1) / mask;
+    }
+
+    private PackedLongs(PackedLongs original, CheckedBuffer content) {
+        this.content = content;
+        this.minimum = original.minimum;
+        this.bitWidth = original.bitWidth;
+        this.size = original.size;
+        this.mask = original.mask;
+        this.lowBits = original.lowBits;
     }
 
     /** Packs the first {@code count} of {@code values}, which are from 0 to {@code maximum}. */
@@ -111,7 +112,7 @@ final class PackedLongs {
 
     long getLong(int index) {
         long bitOffset = (long) index * bitWidth;
-        return minimum + (readBits(array, mapped, bitOffset) & mask);
+        return minimum + (readBits(content, bitOffset) & mask);
     }
 
     /** Packs the value at each of {@code indexes}. */
@@ -124,35 +125,69 @@ final class PackedLongs {
     }
 
     void prefetchLong(int index, Prefetcher prefetcher) {
-        if (mapped != null) {
-            prefetcher.addAddress(mapped, HEADER_BYTES + (int) (((long) index * bitWidth) >>> 3));
+        if (content.isMapped()) {
+            prefetcher.addAddress(content, computeOffset(index));
         }
+    }
+
+    /** Returns these values for reads at only {@code indexes[start]} up to {@code indexes[end]}. */
+    PackedLongs prepareIndexes(int[] indexes, int start, int end) {
+        return content.isMapped() ? new PackedLongs(this, prepareContent(indexes, start, end)) : this;
+    }
+
+    private CheckedBuffer prepareContent(int[] indexes, int start, int end) {
+        if (!content.isMapped() || end - start < MIN_PREPARED_COUNT) {
+            return content;
+        }
+        int first = indexes[start];
+        int last = first;
+        for (int entry = start; entry < end; entry++) {
+            first = Math.min(first, indexes[entry]);
+            last = Math.max(last, indexes[entry]);
+        }
+        CheckedBuffer prepared = prepareRange(first, last, end - start);
+        if (prepared.isMapped()) {
+            Prefetcher prefetcher = new Prefetcher();
+            for (int entry = start; entry < end; entry++) {
+                prefetchLong(indexes[entry], prefetcher);
+            }
+            prefetcher.loadAddresses();
+        }
+        return prepared;
+    }
+
+    /** Returns the content for {@code readCount} reads of the values from {@code first} to {@code last}. */
+    private CheckedBuffer prepareRange(int first, int last, int readCount) {
+        return content.isMapped() && readCount >= MIN_PREPARED_COUNT
+                ? content.prepareRange(
+                        computeOffset(first), computeOffset(last) - computeOffset(first) + Long.BYTES, readCount)
+                : content;
+    }
+
+    private int computeOffset(int index) {
+        return HEADER_BYTES + (int) (((long) index * bitWidth) >>> 3);
     }
 
     /** Stores the values from {@code start} up to {@code end} in {@code target}, from {@code targetIndex}. */
     void unpackInts(int start, int end, int[] target, int targetIndex) {
-        byte[] heapBytes = array;
-        MappedByteBuffer mappedBytes = mapped;
+        CheckedBuffer source = prepareRange(start, end - 1, end - start);
         long width = bitWidth;
         long fieldMask = mask;
         long base = minimum;
         for (int index = start; index < end; index++) {
-            target[targetIndex - start + index] =
-                    (int) (base + (readBits(heapBytes, mappedBytes, index * width) & fieldMask));
+            target[targetIndex - start + index] = (int) (base + (readBits(source, index * width) & fieldMask));
         }
     }
 
     /** Returns the values at {@code indexes[start]} up to {@code indexes[end]}. */
     int[] gatherInts(int[] indexes, int start, int end) {
-        byte[] heapBytes = array;
-        MappedByteBuffer mappedBytes = mapped;
+        CheckedBuffer source = prepareContent(indexes, start, end);
         long width = bitWidth;
         long fieldMask = mask;
         long base = minimum;
         int[] values = new int[end - start];
         for (int index = 0; index < values.length; index++) {
-            values[index] =
-                    (int) (base + (readBits(heapBytes, mappedBytes, indexes[start + index] * width) & fieldMask));
+            values[index] = (int) (base + (readBits(source, indexes[start + index] * width) & fieldMask));
         }
         return values;
     }
@@ -162,51 +197,15 @@ final class PackedLongs {
         long width = bitWidth;
         long fieldMask = mask;
         long base = minimum + addend;
-        MappedByteBuffer mappedBytes = mapped;
-        if (mappedBytes == null) {
-            gatherFields(array, HEADER_BYTES, indexes, start, end, base, target);
-        } else if (isDense(indexes, start, end)) {
-            // One copy costs less than the checks of each load from a mapping.
-            int firstByte = (int) ((indexes[start] * width) >>> 3);
-            byte[] bytes = new byte[(int) ((indexes[end - 1] * width) >>> 3) - firstByte + Long.BYTES];
-            mappedBytes.get(HEADER_BYTES + firstByte, bytes);
-            gatherFields(bytes, -firstByte, indexes, start, end, base, target);
-        } else {
-            for (int index = start; index < end; index++) {
-                target[index] = base + (readBits(array, mappedBytes, indexes[index] * width) & fieldMask);
-            }
-        }
-    }
-
-    private void gatherFields(
-            byte[] bytes, int firstFieldOffset, int[] indexes, int start, int end, long base, long[] target) {
-        long width = bitWidth;
-        long fieldMask = mask;
+        CheckedBuffer source = prepareContent(indexes, start, end);
         for (int index = start; index < end; index++) {
-            long bitOffset = indexes[index] * width;
-            target[index] = base
-                    + ((long) LONGS.get(bytes, firstFieldOffset + (int) (bitOffset >>> 3)) >>> (bitOffset & 7)
-                            & fieldMask);
+            target[index] = base + (readBits(source, indexes[index] * width) & fieldMask);
         }
-    }
-
-    /** Returns whether the indexes are many, and lie between their first and their last, which are close. */
-    private static boolean isDense(int[] indexes, int start, int end) {
-        if (end - start < Long.SIZE || indexes[end - 1] - indexes[start] > MAX_DENSE_STRIDE * (end - start)) {
-            return false;
-        }
-        int first = indexes[start];
-        int last = indexes[end - 1];
-        int signBits = 0;
-        for (int index = start; index < end; index++) {
-            signBits |= (indexes[index] - first) | (last - indexes[index]);
-        }
-        return signBits >= 0;
     }
 
     /** Returns the 64 values from {@code start}, a multiple of 64, lowest bit first, if all are 0 or 1. */
     long getFlags(int start) {
-        return readBits(array, mapped, start);
+        return readBits(content, start);
     }
 
     /**
@@ -222,9 +221,10 @@ final class PackedLongs {
         long highestFields = (Long.compareUnsigned(highest - minimum, mask) > 0 ? mask : highest - minimum) * lowBits;
         long highBits = lowBits << (bitWidth - 1);
         int fieldsPerLoad = Long.bitCount(highBits);
+        CheckedBuffer source = prepareRange(start, end - 1, end - start);
         long flags = 0;
         for (int index = start; index < end; index += fieldsPerLoad) {
-            long fields = readBits(array, mapped, (long) index * bitWidth);
+            long fields = readBits(source, (long) index * bitWidth);
             flags |= Long.compress(
                             compareFields(lowestFields, fields, highBits)
                                     & compareFields(fields, highestFields, highBits),
@@ -254,24 +254,20 @@ final class PackedLongs {
 
     /** See {@link StoredColumn#matchSlots}. */
     long matchLongs(int[] indexes, int start, int end, long offset, long limit) {
-        byte[] heapBytes = array;
-        MappedByteBuffer mappedBytes = mapped;
+        CheckedBuffer source = prepareContent(indexes, start, end);
         long width = bitWidth;
         long fieldMask = mask;
         long base = minimum + offset;
         long flags = 0;
         for (int index = end - 1; index >= start; index--) {
             flags = flags << 1
-                    | Vectors.flagAtMost(
-                            base + (readBits(heapBytes, mappedBytes, indexes[index] * width) & fieldMask), limit);
+                    | Vectors.flagAtMost(base + (readBits(source, indexes[index] * width) & fieldMask), limit);
         }
         return flags;
     }
 
-    private static long readBits(byte[] heapBytes, @Nullable MappedByteBuffer mappedBytes, long bitOffset) {
-        int byteOffset = HEADER_BYTES + (int) (bitOffset >>> 3);
-        return (mappedBytes == null ? (long) LONGS.get(heapBytes, byteOffset) : mappedBytes.getLong(byteOffset))
-                >>> (bitOffset & 7);
+    private static long readBits(CheckedBuffer source, long bitOffset) {
+        return source.getLong(HEADER_BYTES + (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
     }
 
     int getInt(int index) {

@@ -2,7 +2,7 @@ package io.wharf.executor.local.column;
 
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.VectorBuilder;
-import java.nio.ByteBuffer;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -11,13 +11,13 @@ final class PackedNumberColumn extends PackedColumn {
     private final PackedLongs slots;
     private final VectorKind vectorKind;
 
-    PackedNumberColumn(NumberPacker packer, List<ByteBuffer> buffers) {
+    PackedNumberColumn(NumberPacker packer, List<CheckedBuffer> buffers) {
         super(packer, buffers.get(0));
         this.slots = new PackedLongs(buffers.get(1));
         this.vectorKind = packer.getType().getVectorKind();
     }
 
-    private PackedNumberColumn(PackedNumberColumn original, List<ByteBuffer> buffers) {
+    private PackedNumberColumn(PackedNumberColumn original, List<CheckedBuffer> buffers) {
         super(original, buffers);
         this.slots = new PackedLongs(buffers.get(0));
         this.vectorKind = original.vectorKind;
@@ -27,8 +27,9 @@ final class PackedNumberColumn extends PackedColumn {
     public void appendValues(VectorBuilder builder, int[] positions, int start, int end) {
         long[] values = new long[end - start];
         slots.gatherLongs(Arrays.copyOfRange(positions, start, end), 0, values.length, 0, values);
+        PackedLongs nulls = prepareNullFlags(positions, start, end);
         for (int index = start; index < end; index++) {
-            if (isNull(positions[index])) {
+            if (isFlagged(nulls, positions[index])) {
                 builder.appendNull();
             } else if (vectorKind == VectorKind.OBJECT) {
                 builder.appendDecimalSlot(values[index - start]);

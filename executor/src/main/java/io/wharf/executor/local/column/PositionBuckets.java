@@ -1,8 +1,8 @@
 package io.wharf.executor.local.column;
 
 import io.wharf.executor.local.vector.Buckets;
+import io.wharf.table.encoding.CheckedBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ final class PositionBuckets {
     PositionBuckets(int[] bucketIds, int bucketCount, BufferStore store) {
         Buckets buckets = new Buckets(bucketIds, bucketCount);
         int[] indexes = buckets.getIndexes();
-        List<ByteBuffer> buffers = store.storeBuffers(List.of(
+        List<CheckedBuffer> buffers = store.storeBuffers(List.of(
                 PackedLongs.packInts(buckets.getOffsets(), bucketCount + 1, indexes.length),
                 PackedLongs.packInts(indexes, indexes.length, bucketIds.length)));
         this.bucketCount = bucketCount;

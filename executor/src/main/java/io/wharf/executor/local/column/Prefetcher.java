@@ -1,6 +1,6 @@
 package io.wharf.executor.local.column;
 
-import java.nio.MappedByteBuffer;
+import io.wharf.table.encoding.CheckedBuffer;
 
 /**
  * Loads scattered cache lines of mapped columns before they are read. A cache miss takes about 400 ns, but the processor overlaps
@@ -12,11 +12,11 @@ public final class Prefetcher {
 
     private static final int CAPACITY = 64;
 
-    private final MappedByteBuffer[] buffers = new MappedByteBuffer[CAPACITY];
+    private final CheckedBuffer[] buffers = new CheckedBuffer[CAPACITY];
     private final int[] offsets = new int[CAPACITY];
     private int count;
 
-    void addAddress(MappedByteBuffer buffer, int offset) {
+    void addAddress(CheckedBuffer buffer, int offset) {
         buffers[count] = buffer;
         offsets[count++] = offset;
         if (count == CAPACITY) {
@@ -26,11 +26,11 @@ public final class Prefetcher {
 
     /** Loads the addresses that were added since the last call. */
     public void loadAddresses() {
-        MappedByteBuffer[] sources = buffers;
+        CheckedBuffer[] sources = buffers;
         int[] sourceOffsets = offsets;
         int sum = 0;
         for (int index = count - 1; index >= 0; index--) {
-            sum += sources[index].get(sourceOffsets[index]);
+            sum += sources[index].prefetchBlock(sourceOffsets[index]);
         }
         // The compiler would remove loads whose result is not stored.
         sourceOffsets[0] = sum;

@@ -9,6 +9,7 @@ import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.BufferValueIds;
+import io.wharf.table.encoding.CheckedBuffer;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,8 +28,10 @@ import org.junit.jupiter.api.Test;
 class StoredColumnTest {
     private static final int ROW_COUNT = 1100;
     private static final BufferStore DIRECT = buffers -> buffers.stream()
-            .map(buffer ->
-                    ByteBuffer.allocateDirect(buffer.capacity()).put(buffer).flip())
+            .map(buffer -> CheckedBuffer.wrapMapping(
+                    copyToDirectBuffer(buffer), copyToDirectBuffer(CheckedBuffer.computeChecksums(buffer)), () -> {
+                        throw new AssertionError("an intact block has a wrong checksum");
+                    }))
             .toList();
 
     @Test
@@ -188,5 +191,9 @@ class StoredColumnTest {
                             .toList())
                     .isEqualTo(values);
         }
+    }
+
+    private static ByteBuffer copyToDirectBuffer(ByteBuffer buffer) {
+        return ByteBuffer.allocateDirect(buffer.capacity()).put(0, buffer, 0, buffer.capacity());
     }
 }

@@ -1,0 +1,44 @@
+# Silent damage to a cached file gave wrong answers
+
+**Found by** a model's review of [the first fix](bug-cache-damage-becomes-durable.md).
+
+**Symptoms.** A cached file changed without a new modification time, as it does on a failing disk. A sum on cached columns was 111,059,779
+instead of 124,789,010, upserts stored 30,019 duplicate keys, and DuckDB scans gave wrong values or parse errors.
+
+**Cause.** These readers trusted a file after its first verification. The kernel reads a mapped page from the disk again at any time.
+
+**Fix.**
+
+- `CheckedBuffer` serves every read of a mapped key index or column. It copies the blocks of 64 bytes to the heap, and verifies and uses the copy.
+  Dense reads share one copy, and scattered ones are prefetched. A damaged index is downloaded again within the read. A damaged column is evicted, and
+  the query starts again.
+- `ScanVerifier`, in the query worker and at the query's priority, verifies the scanned columns before the first response, before the last, after any error, and for an eighth
+  of the time in between. A new change time reveals a write that was undone. A streamed file is verified before and after its scan, and so are all files of a rerun after a crash.
+
+**Options that failed.**
+
+| Option | Why not |
+|---|---|
+| Parquet page CRCs, zstd frame checksums | DuckDB's Parquet reader never reads a CRC. Many chunks are not compressed, and existing files have neither |
+| A verifying file system in DuckDB | Version 2.0.0.1 exports no function that registers one. Its main branch has `duckdb_v2_vfs_*`, which would close both remaining gaps |
+| Verify each mapped block once, or periodically | Leaves a window in which a wrong value can be stored |
+| A multiplicative hash in registers instead of a copy and a CRC | No faster: 23 ns for a cached load with either, against 1 ns unverified |
+| `temp_file_encryption`, whose GCM tags protect spill files | It detected the damage, at 18.3 s of CPU instead of 5.3 s. But DuckDB's source encrypts a buffer in place before it writes it, and keeps the buffer loaded if the write fails. A full disk could then give another query wrong values |
+
+**Still open.** DuckDB's spill files have no checksums. Bytes that are wrong only in DuckDB's own read, and leave the page cache before the verification, are missed.
+A client that abandons a long result can have received rows from a file that was damaged after the latest verification.
+
+**Cost.** Median milliseconds on 4 million rows, one run each, on a machine with 32 cores and a load average of about 120:
+
+| Statement | Before | After |
+|---|---|---|
+| Lookup by uuid key | 0.10 | 0.09 |
+| Aggregate on 800 scattered rows | 0.32 | 1.24 |
+| Aggregate on 20,000 adjacent rows | 6.0 | 6.2 |
+| Insert of 100 uuid keys | 9.3 | 12.0 |
+| One whole row through DuckDB | 22 | 46 |
+| Aggregate on all rows through DuckDB, CPU time | 161 | 186 |
+
+A DuckDB scan that ends early or skips row groups now reads its columns whole. Key indexes and columns take a sixteenth more disk space.
+
+**Test.** `SilentCacheDamageTest`. `SpillDamageTest` is expected to fail.
