@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class BatchValidator {
     private static final Logger LOG = LoggerFactory.getLogger(BatchValidator.class);
 
+    /** Compressed rows can fill the tail within one batch, so the refusals are decided again after each such part of its limit. */
+    private static final int REFUSAL_STEP_DIVISOR = 16;
+
     /**
      * A decided batch.
      *
@@ -40,13 +43,17 @@ final class BatchValidator {
      */
     record Decision(@Nullable StoredEntry entry, LogHead head, List<OwnerResponse> responses) {}
 
+    private final long maxTailBytes;
     private final TailLimit tailLimit;
+    private final NodeTailLimit nodeTailLimit;
     private final ClusterClock clock;
 
     /** The start version of each aborted transaction that is still within its version window, by nonce. */
     private final Map<Long, Long> abortedTransactions = new HashMap<>();
 
-    BatchValidator(long maxTailBytes, ClusterClock clock) {
+    BatchValidator(long maxTailBytes, NodeTailLimit nodeTailLimit, ClusterClock clock) {
+        this.maxTailBytes = maxTailBytes;
+        this.nodeTailLimit = nodeTailLimit;
         this.clock = clock;
         this.tailLimit = new TailLimit(maxTailBytes);
     }
@@ -76,9 +83,11 @@ final class BatchValidator {
 
     private final class Batch {
         final LogEntry.Builder entry;
-        final long tailBytes;
         final long lastSharingVersion;
-        final Predicate<String> refusedGroups;
+        /** The size for which {@link #refusedGroups} was decided. */
+        long tailBytes;
+
+        Predicate<String> refusedGroups;
         DatabaseState state;
         RevokedUploads revokedUploads;
 
@@ -141,11 +150,9 @@ final class BatchValidator {
                             Status.UPLOAD_REVOKED, "version %d is outside the history retention".formatted(version));
                 }
             }
-            boolean growsTail =
-                    pending.changes().getWritesCount() > 0 && pending.uploads().isEmpty();
-            if (growsTail && refusedGroups.test(groupName)) {
-                return Responses.createResponse(
-                        Status.OVERLOADED, "%d bytes of rows wait to be flushed".formatted(tailBytes));
+            OwnerResponse refusal = findTailRefusal(pending);
+            if (refusal != null) {
+                return refusal;
             }
             return switch (state.checkChanges(pending.changes())) {
                 case ChangeCheck.Conflict conflict -> Responses.createResponse(Status.STALE, conflict.reason());
@@ -165,9 +172,36 @@ final class BatchValidator {
                         tailLimit.recordWrite(
                                 groupName, tableId, oldState.getTailBytes(tableId), state.getTailBytes(tableId));
                     }
+                    nodeTailLimit.recordWrite(
+                            pending.request().getDatabaseId(),
+                            groupName,
+                            Math.max(0, state.getTailBytes() - oldState.getTailBytes()));
                     yield Responses.OK;
                 }
             };
+        }
+
+        /** A commit with uploads is refused only if it has inline rows too, and later, because that discards much work. */
+        private @Nullable OwnerResponse findTailRefusal(PendingRequest pending) {
+            boolean hasUploads = !pending.uploads().isEmpty();
+            if (pending.changes().getWritesList().stream()
+                    .allMatch(write -> hasUploads && write.getInlineRows().isEmpty())) {
+                return null;
+            }
+            if (state.getTailBytes() - tailBytes > maxTailBytes / REFUSAL_STEP_DIVISOR) {
+                tailBytes = state.getTailBytes();
+                refusedGroups = tailLimit.findRefusedGroups(tailBytes, state::getTailBytes);
+            }
+            OwnerRequest request = pending.request();
+            if (refusedGroups.test(request.getGroupName()) && (!hasUploads || tailBytes > maxTailBytes * 3 / 2)) {
+                return Responses.createResponse(
+                        Status.OVERLOADED, "%d bytes of rows wait to be flushed".formatted(tailBytes));
+            }
+            return nodeTailLimit.refusesWrite(request.getDatabaseId(), request.getGroupName(), hasUploads)
+                    ? Responses.createResponse(
+                            Status.OVERLOADED,
+                            "%d bytes of rows wait to be flushed on its owner".formatted(nodeTailLimit.getTotalBytes()))
+                    : null;
         }
 
         private boolean isOutsideWindow(long startVersion) {

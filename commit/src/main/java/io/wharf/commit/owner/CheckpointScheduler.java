@@ -6,6 +6,7 @@ import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.commit.proto.OwnerResponse.Status;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,8 +23,11 @@ final class CheckpointScheduler {
     private static final int MAX_REPLAY_ENTRIES = 1000;
     private static final long MAX_REPLAY_BYTES = 32 << 20;
 
-    /** Commits are refused once the log since the last checkpoint is this many times as long as it should get. */
+    /** The groups that wrote most of the log since the last checkpoint are refused once it is this many times as long as it should get. */
     private static final int OVERDUE_FACTOR = 20;
+
+    /** The same for all groups. */
+    private static final int MAX_OVERDUE_FACTOR = 25;
 
     // A checkpoint that is due waits, within these bounds, until the tail that it rewrites is a small share of the log.
     private static final int LOG_BYTES_PER_TAIL_BYTE = 2;
@@ -47,6 +51,8 @@ final class CheckpointScheduler {
     private final AtomicLong entryCount = new AtomicLong(1);
 
     private final AtomicLong byteCount = new AtomicLong();
+    private final GroupShares commitShares = new GroupShares();
+    private final GroupShares byteShares = new GroupShares();
     private volatile long writtenAtNanos;
     private volatile long writeDurationNanos;
     private Checkpoints.@Nullable Published previous;
@@ -71,10 +77,25 @@ final class CheckpointScheduler {
         }
     }
 
-    /** Returns whether checkpoints have failed or lagged for so long that the log must stop growing. */
-    boolean isOverdue() {
-        return entryCount.get() >= OVERDUE_FACTOR * MAX_REPLAY_ENTRIES
-                || byteCount.get() >= OVERDUE_FACTOR * MAX_REPLAY_BYTES;
+    /** Returns false if checkpoints have failed or lagged for so long that the group of {@code write} must not extend the log. */
+    boolean tryAdmitWrite(PendingRequest write) {
+        String groupName = write.request().getGroupName();
+        if (isOverdue(groupName, commitShares, entryCount.get(), MAX_REPLAY_ENTRIES)
+                || isOverdue(groupName, byteShares, byteCount.get(), MAX_REPLAY_BYTES)) {
+            return false;
+        }
+        var _ = write.response().thenAccept(response -> {
+            if (response.getStatus() == Status.OK) {
+                commitShares.addShare(groupName, 1);
+                byteShares.addShare(groupName, write.getSizeBytes());
+            }
+        });
+        return true;
+    }
+
+    private static boolean isOverdue(String groupName, GroupShares shares, long size, long dueSize) {
+        return size >= MAX_OVERDUE_FACTOR * dueSize
+                || (size >= OVERDUE_FACTOR * dueSize && shares.isMajorCause(groupName, OVERDUE_FACTOR * dueSize));
     }
 
     private boolean isDue(long tailBytes) {
@@ -97,6 +118,8 @@ final class CheckpointScheduler {
         long startNanos = environment.ticker().read();
         long entries = entryCount.get();
         long bytes = byteCount.get();
+        long commitCount = commitShares.getTotalSize();
+        long commitBytes = byteShares.getTotalSize();
         LogHead head = headSupplier.get();
         try {
             if (previous == null) {
@@ -106,6 +129,8 @@ final class CheckpointScheduler {
             if (previous != null || log.readRoot().checkpointVersion() >= head.getVersion()) {
                 entryCount.addAndGet(-entries);
                 byteCount.addAndGet(-bytes);
+                commitShares.setTotalSize(commitShares.getTotalSize() - commitCount);
+                byteShares.setTotalSize(byteShares.getTotalSize() - commitBytes);
             }
         } catch (RuntimeException e) {
             LOG.warn(

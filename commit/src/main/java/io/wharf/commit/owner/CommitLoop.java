@@ -69,6 +69,7 @@ final class CommitLoop {
             Replica replica,
             LogHead head,
             Consumer<StoredEntry> durableEntryListener,
+            NodeTailLimit nodeTailLimit,
             CommitEnvironment environment,
             Executor executor) {
         this.replica = replica;
@@ -77,7 +78,7 @@ final class CommitLoop {
         this.executor = executor;
         this.ticker = environment.ticker();
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
-        this.validator = new BatchValidator(environment.options().maxTailBytes(), environment.clock());
+        this.validator = new BatchValidator(environment.options().maxTailBytes(), nodeTailLimit, environment.clock());
         this.queue = new RequestQueue(ticker);
         this.reservation = new Reservation(ticker, () -> getHead().state());
         this.storageFullUntilNanos = ticker.read();

@@ -1,40 +1,58 @@
 package io.wharf.commit.owner;
 
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Caps the unflushed bytes of all databases that a node owns. Above twice the limit of one database it refuses the databases
- * that have most, and above three times that limit all of them. Thread-safe.
+ * Caps the unflushed bytes of all databases that a node owns. Above twice the limit of one database it refuses the groups that wrote
+ * most of them, at first only in the databases that have most. Above three times that limit it refuses all. Thread-safe.
  */
 final class NodeTailLimit {
     private final long maxTailBytes;
-    private final Map<String, Long> bytesByDatabaseId = new ConcurrentHashMap<>();
-    private final AtomicLong totalBytes = new AtomicLong();
+    private final Map<String, GroupShares> sharesByDatabaseId = new HashMap<>();
+    private long totalBytes;
 
     NodeTailLimit(long maxTailBytes) {
         this.maxTailBytes = maxTailBytes;
     }
 
-    /** {@code tailBytes} is 0 for a database that the node no longer owns. */
-    void recordTailBytes(String databaseId, long tailBytes) {
-        Long previousBytes =
-                tailBytes == 0 ? bytesByDatabaseId.remove(databaseId) : bytesByDatabaseId.put(databaseId, tailBytes);
-        totalBytes.addAndGet(tailBytes - Objects.requireNonNullElse(previousBytes, 0L));
+    synchronized void recordTailBytes(String databaseId, long tailBytes) {
+        GroupShares shares = sharesByDatabaseId.computeIfAbsent(databaseId, _ -> new GroupShares());
+        totalBytes += tailBytes - shares.getTotalSize();
+        shares.setTotalSize(tailBytes);
     }
 
-    long getTotalBytes() {
-        return totalBytes.get();
-    }
-
-    boolean refusesDatabase(String databaseId) {
-        if (totalBytes.get() <= 2 * maxTailBytes) {
-            return false;
+    /** Records an accepted commit before it is durable. It ignores a database that the node no longer owns. */
+    synchronized void recordWrite(String databaseId, String groupName, long addedBytes) {
+        GroupShares shares = sharesByDatabaseId.get(databaseId);
+        if (shares != null) {
+            shares.addShare(groupName, addedBytes);
+            totalBytes += addedBytes;
         }
-        long tailBytes = bytesByDatabaseId.getOrDefault(databaseId, 0L);
-        return totalBytes.get() > 3 * maxTailBytes
-                || bytesByDatabaseId.values().stream().allMatch(bytes -> bytes <= 2 * tailBytes);
+    }
+
+    synchronized void removeDatabase(String databaseId) {
+        recordTailBytes(databaseId, 0);
+        sharesByDatabaseId.remove(databaseId);
+    }
+
+    synchronized long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** @param hasUploads whether the commit also has files. Its refusal discards much work, and so starts later */
+    synchronized boolean refusesWrite(String databaseId, String groupName, boolean hasUploads) {
+        if (totalBytes <= 2 * maxTailBytes || totalBytes > 3 * maxTailBytes) {
+            return totalBytes > 2 * maxTailBytes;
+        }
+        return (totalBytes > maxTailBytes * 5 / 2 || (!hasUploads && hasLargeTail(databaseId)))
+                && GroupShares.sumShares(sharesByDatabaseId.values()).isMajorCause(groupName, maxTailBytes);
+    }
+
+    private boolean hasLargeTail(String databaseId) {
+        GroupShares shares = sharesByDatabaseId.get(databaseId);
+        return shares != null
+                && sharesByDatabaseId.values().stream()
+                        .allMatch(other -> other.getTotalSize() <= 2 * shares.getTotalSize());
     }
 }

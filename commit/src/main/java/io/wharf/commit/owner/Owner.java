@@ -87,8 +87,8 @@ final class Owner {
         return announcement;
     }
 
-    boolean isCheckpointOverdue() {
-        return checkpoints.isOverdue();
+    CheckpointScheduler getCheckpoints() {
+        return checkpoints;
     }
 
     /** Returns the commit loop if this owner accepts writes. */
@@ -144,7 +144,7 @@ final class Owner {
 
     synchronized void stopOwner() {
         stopped = true;
-        nodeTailLimit.recordTailBytes(replica.getDatabaseId(), 0);
+        nodeTailLimit.removeDatabase(replica.getDatabaseId());
         if (loop != null) {
             loop.stopLoop();
         }
@@ -208,7 +208,7 @@ final class Owner {
         if (!stopped) {
             replica.getFollower().setLocallyOwnedEpoch(lease.epoch());
             recordTailBytes();
-            loop = new CommitLoop(replica, head, this::handleDurableEntry, environment, executor);
+            loop = new CommitLoop(replica, head, this::handleDurableEntry, nodeTailLimit, environment, executor);
             LOG.info(
                     "owning database {} in epoch {} from version {}",
                     replica.getDatabaseId(),

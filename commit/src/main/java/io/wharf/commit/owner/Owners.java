@@ -105,18 +105,10 @@ public final class Owners {
                     .completeOnTimeout(Responses.OK, timeout.toNanos(), TimeUnit.NANOSECONDS);
         }
         PendingRequest pending = PendingRequest.parseRequest(request);
-        if (pending.changes().getWritesCount() > 0 && owner.isCheckpointOverdue()) {
+        if (pending.changes().getWritesCount() > 0 && !owner.getCheckpoints().tryAdmitWrite(pending)) {
             // Flushes, TRUNCATE and DROP continue, because they make the next checkpoint smaller.
             pending.response()
                     .complete(Responses.createResponse(Status.OVERLOADED, "the database's log waits for a checkpoint"));
-        } else if (pending.changes().getWritesCount() > 0
-                && pending.uploads().isEmpty()
-                && nodeTailLimit.refusesDatabase(request.getDatabaseId())) {
-            pending.response()
-                    .complete(Responses.createResponse(
-                            Status.OVERLOADED,
-                            "%d bytes of rows wait to be flushed on its owner"
-                                    .formatted(nodeTailLimit.getTotalBytes())));
         } else if (pending.uploads().isEmpty()) {
             loop.submitRequest(pending);
         } else {
