@@ -42,6 +42,11 @@ public final class Cancellation {
         return ScopedValue.where(CURRENT, this).call(work::get);
     }
 
+    /** Returns the statement of the enclosing {@link #runWithCancellableWaits}, if any. */
+    public static @Nullable Cancellation findCurrent() {
+        return CURRENT.isBound() ? CURRENT.get() : null;
+    }
+
     /** Waits for {@code future}, which must be safe to abandon, unless the enclosing {@link #runWithCancellableWaits} is cancelled first. */
     public static <T> T awaitCancellably(CompletableFuture<T> future) {
         if (!CURRENT.isBound()) {

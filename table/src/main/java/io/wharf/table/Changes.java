@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,15 +34,25 @@ public final class Changes {
      *     those in memory must be sealed
      */
     public static TransactionChanges rewriteSegments(DatabaseState state, long tableId, List<Segment> segments) {
-        TransactionChanges.Builder changes = createBuilder();
-        segments.stream()
+        return prepareRewrite(state, tableId, segments).get();
+    }
+
+    /** Returns a task that does what {@link #rewriteSegments} does, without a reference to {@code state}. */
+    public static Supplier<TransactionChanges> prepareRewrite(
+            DatabaseState state, long tableId, List<Segment> segments) {
+        List<Supplier<Rewrite>> rewrites = segments.stream()
                 .collect(Collectors.groupingBy(RowIdSpace::findSpace, TreeMap::new, Collectors.toList()))
                 .values()
-                .forEach(inputs -> changes.addRewrites(SegmentRewriter.rewriteSegments(state, tableId, inputs)));
+                .stream()
+                .map(inputs -> SegmentRewriter.prepareRewrite(state, tableId, inputs))
+                .toList();
+        TransactionChanges.Builder changes = createBuilder();
         changes.addPreconditionsBuilder()
                 .setRelationId(tableId)
                 .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
-        return changes.build();
+        return () -> changes.clone()
+                .addAllRewrites(rewrites.stream().map(Supplier::get).toList())
+                .build();
     }
 
     /** Returns the objects that {@code changes} refer to. No state refers to a delete file: only replay needs it. */

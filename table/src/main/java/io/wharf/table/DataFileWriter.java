@@ -144,8 +144,14 @@ final class DataFileWriter implements AutoCloseable {
 
     /** Row groups are encoded in parallel, so that a statement does not wait for one worker to encode its last file. */
     private CompletableFuture<DataFileDescriptor.Builder> writeFile(ParquetWriter writer, List<RowBatch> batches) {
+        long chunkBytes = IntStream.range(0, table.columns().size())
+                        .mapToLong(index -> measureColumn(batches, index))
+                        .max()
+                        .orElse(0)
+                / writer.getRowGroupCount();
         List<CompletableFuture<EncodedRowGroup>> encodings = IntStream.range(0, writer.getRowGroupCount())
-                .mapToObj(index -> submitStep(() -> writer.encodeRowGroup(index)))
+                .mapToObj(index -> submitStep(
+                        () -> storage.getEncodingMemory().runTask(2 * chunkBytes, () -> writer.encodeRowGroup(index))))
                 .toList();
         return CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> storage.getTransferWorkers().submitTask(() -> {
@@ -174,15 +180,18 @@ final class DataFileWriter implements AutoCloseable {
         Map<Integer, Integer> meanBytesById = new TreeMap<>();
         int rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
         for (int index = 0; index < table.columns().size(); index++) {
-            long sizeBytes = 0;
-            for (RowBatch batch : batches) {
-                sizeBytes += batch.getColumn(index).getSizeBytes();
-            }
+            long sizeBytes = measureColumn(batches, index);
             if (sizeBytes / rowCount >= StoredFile.MIN_LARGE_VALUE_BYTES) {
                 meanBytesById.put(table.columns().get(index).id(), (int) (sizeBytes / rowCount));
             }
         }
         return meanBytesById;
+    }
+
+    private static long measureColumn(List<RowBatch> batches, int columnIndex) {
+        return batches.stream()
+                .mapToLong(batch -> batch.getColumn(columnIndex).getSizeBytes())
+                .sum();
     }
 
     private Optional<KeyIndexDescriptor> writeKeyIndex(List<RowBatch> batches) {

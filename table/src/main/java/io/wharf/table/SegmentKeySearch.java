@@ -61,8 +61,11 @@ final class SegmentKeySearch {
         lookup.restrictKeys(null);
     }
 
+    /** Throws 53000 if it needs uncached key indexes, and the node cannot keep up with such reads. */
     void finishSearch() {
-        searchDeferredFiles();
+        if (storage != null && deferredFiles.stream().anyMatch(this::hasPendingKey)) {
+            storage.getIndexReadAdmission().runRead(this::searchDeferredFiles);
+        }
         // A shared filter would not have excluded the keys that another segment has.
         for (UnfilteredSearch search : unfilteredSearches) {
             int missCount = lookup.countPendingKeys(search.firstRank, search.endRank);
@@ -76,9 +79,8 @@ final class SegmentKeySearch {
 
     private void searchDeferredFiles() {
         for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
-            List<DeferredFile> group = candidates.stream()
-                    .filter(deferred -> lookup.hasPendingKey(deferred.firstRank, deferred.endRank))
-                    .toList();
+            List<DeferredFile> group =
+                    candidates.stream().filter(this::hasPendingKey).toList();
             List<Optional<KeyIndex>> indexes = candidates
                     .getFirst()
                     .file
@@ -96,6 +98,10 @@ final class SegmentKeySearch {
                                 deferred.segment.getFirstRowId()));
             }
         }
+    }
+
+    private boolean hasPendingKey(DeferredFile deferred) {
+        return lookup.hasPendingKey(deferred.firstRank, deferred.endRank);
     }
 
     private Supplier<Optional<KeyIndex>> prepareRead(DeferredFile deferred) {

@@ -11,23 +11,31 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Flush and compaction: copies the live rows of consecutive segments, in order and with their ids, to new files. */
 final class SegmentRewriter {
     private SegmentRewriter() {}
 
-    static Rewrite rewriteSegments(DatabaseState state, long tableId, List<Segment> segments) {
-        TableState table = state.getTableState(tableId);
-        Rewrite.Builder rewrite = Rewrite.newBuilder().setTableId(tableId);
+    /** Returns the task that writes the files. It references neither {@code state} nor the unflushed rows that it does not read. */
+    static Supplier<Rewrite> prepareRewrite(DatabaseState state, long tableId, List<Segment> segments) {
+        UploadScope scope = state.getUploadScope();
+        TableDefinition table = state.getTableState(tableId).getDefinition();
+        List<TableSegment> inputs = resolveInputs(state.getTableState(tableId), segments);
+        return () -> rewriteSegments(scope, table, inputs);
+    }
+
+    private static Rewrite rewriteSegments(UploadScope scope, TableDefinition table, List<TableSegment> inputs) {
+        Rewrite.Builder rewrite = Rewrite.newBuilder().setTableId(table.id());
         RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
         // No later rewrite is likely to read the inputs, or the outputs that are nearly full.
         List<ObjectReference> finishedObjects = new ArrayList<>();
-        TableStorage storage = state.getUploadScope().storage();
-        try (DataFileWriter writer = new DataFileWriter(state.getUploadScope(), table.getDefinition())) {
-            for (TableSegment input : resolveInputs(table, segments)) {
+        TableStorage storage = scope.storage();
+        try (DataFileWriter writer = new DataFileWriter(scope, table)) {
+            for (TableSegment input : inputs) {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);
-                copyLiveRows(input, table.getDefinition(), writer);
+                copyLiveRows(input, table, writer);
                 if (input.getRows() instanceof StoredFile file) {
                     StoredFile.addObjects(file.getDescriptor(), finishedObjects);
                 }
@@ -48,7 +56,7 @@ final class SegmentRewriter {
                 throw new WharfException(
                         SqlState.DATA_CORRUPTED,
                         "rewrite of table %s read %d rows, but %d were expected"
-                                .formatted(table.getDefinition().name(), writtenRowCount, liveIds.size()));
+                                .formatted(table.name(), writtenRowCount, liveIds.size()));
             }
         }
         finishedObjects.forEach(object -> storage.getObjectCache().evictObject(object.getKey()));

@@ -4,7 +4,9 @@ import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.HeapBudget;
+import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.ReadAdmission;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
@@ -75,6 +77,7 @@ public final class TableStorage implements AutoCloseable {
     private final RangeCache rangeCache;
     private final DownloadPolicy downloadPolicy;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
+    private final ReadAdmission indexReadAdmission = new ReadAdmission("key indexes that are not cached");
     private final DataFileCache fileCache = new ParquetFileCache(this);
     private final WorkerPool computeWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
@@ -82,6 +85,7 @@ public final class TableStorage implements AutoCloseable {
             new SharedKeyFilters(Runtime.getRuntime().maxMemory() / 8);
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
+    private final MemoryLimiter encodingMemory;
     private final AtomicLong unendedFileBytes = new AtomicLong();
     private volatile UploadListener uploadListener = (_, _) -> {};
     private final DeleteFileCache deleteFiles = new DeleteFileCache(HeapBudget.DELETE_FILE_CACHE.getSizeBytes());
@@ -96,6 +100,7 @@ public final class TableStorage implements AutoCloseable {
                 new RangeCache(transfers, Math.min(options.cacheCapacityBytes, HeapBudget.RANGE_CACHE.getSizeBytes()));
         downloadPolicy = new DownloadPolicy(objectCache, options.cacheCapacityBytes, transferWorkers);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
+        encodingMemory = new MemoryLimiter(options.writeBufferBytes / 2);
         writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
     }
 
@@ -204,6 +209,10 @@ public final class TableStorage implements AutoCloseable {
         return transferWorkers;
     }
 
+    ReadAdmission getIndexReadAdmission() {
+        return indexReadAdmission;
+    }
+
     WorkerPool getIndexReaders() {
         return indexReaders;
     }
@@ -280,6 +289,11 @@ public final class TableStorage implements AutoCloseable {
     @CanIgnoreReturnValue
     boolean addUnendedFileBytes(long sizeBytes) {
         return unendedFileBytes.addAndGet(sizeBytes) > options.writeBufferBytes / 2;
+    }
+
+    /** Bounds the row groups that are being encoded, each of which needs two more copies of a column. */
+    MemoryLimiter getEncodingMemory() {
+        return encodingMemory;
     }
 
     /** Waits for room in the write buffer, and returns the action that releases it. */

@@ -33,7 +33,8 @@ class SpillDamageTest {
                         DuckDbInstance.open(new DuckDbSettings(1, 64L << 20, directory, List.of(directory), false));
                 DuckDbConnection connection = instance.connect();
                 RowStream rows = connection.query(
-                        "SELECT id FROM range(" + ROW_COUNT + ") t(id) ORDER BY hash(id), id", List.of(SqlType.BIGINT))) {
+                        "SELECT id FROM range(" + ROW_COUNT + ") t(id) ORDER BY hash(id), id",
+                        List.of(SqlType.BIGINT))) {
             RowBatch batch = rows.readBatch();
             damageFiles(directory);
             long sum = 0;

@@ -3,7 +3,6 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** Small writes arrive faster than their node can read the key indexes that are not in its cache. */
 class UncachedKeyOverloadTest extends InProcessCluster {
     @Test
-    @KnownIssue(failurePattern = "a refusal within 10 s")
     void refusesTheExcessWrites() {
         InProcessNode owner = startNode("ingest-0");
         owner.createCounters(DATABASE).putRange(0, CounterTable.BULK_ROW_COUNT, 1);

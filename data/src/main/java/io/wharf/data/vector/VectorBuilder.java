@@ -337,7 +337,9 @@ public final class VectorBuilder {
         long estimatedLength = Math.min(
                 requiredLength + remainingLength * 9 / 8,
                 Math.min(MAX_GROWTH_FACTOR * requiredLength, MAX_ESTIMATED_BYTES));
-        long preferredLength = Math.max(bytes.length * 2L, estimatedLength);
+        // Budgets count only the used bytes, so a large array grows by a quarter.
+        long growthBytes = bytes.length < MAX_ESTIMATED_BYTES / 2 ? bytes.length : bytes.length / 4;
+        long preferredLength = Math.max(bytes.length + growthBytes, estimatedLength);
         // The budget comes first, because a query that exceeds it can still run elsewhere.
         AllocationBudget.chargeBytes(Math.max(requiredLength, preferredLength) - bytes.length, capacity);
         bytes = Arrays.copyOf(bytes, ArrayLengths.chooseLength(requiredLength, preferredLength));

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,13 @@ final class DatabaseCompactor {
 
     /** What a running task excludes others from: one chunk for a flush, and otherwise the table. */
     private record TaskKey(TaskKind kind, long firstRowId) {}
+
+    /**
+     * A rewrite that has chosen its inputs. It does not reference its snapshot, whose unflushed rows would stay in the heap.
+     *
+     * @param releasePin releases the pin that protects the inputs and uploads from the garbage collector
+     */
+    private record PreparedRewrite(Supplier<TransactionChanges> writer, boolean isPurge, Runnable releasePin) {}
 
     private static final TaskKey SEAL_KEY = new TaskKey(TaskKind.SEAL, 0);
     private static final TaskKey COMPACT_KEY = new TaskKey(TaskKind.COMPACT, 0);
@@ -133,6 +141,12 @@ final class DatabaseCompactor {
         if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
             progress.settled = table;
         } else {
+            TableSnapshot settled = progress.settled;
+            // The settled snapshot would keep its unflushed rows in the heap for as long as compactions run or fail.
+            if (settled != null
+                    && sumSizeBytes(settled.getTail()) > maxTailBytes * TAIL_PRESSURE_FRACTION / tables.size()) {
+                progress.settled = null;
+            }
             startTask(
                     List.of(COMPACT_KEY),
                     progress,
@@ -245,31 +259,43 @@ final class DatabaseCompactor {
             long tableId,
             TableProgress progress,
             Function<TableSnapshot, List<Segment>> chooseInputs) {
-        // The pin protects the uploads from the garbage collector until they are committed.
+        PreparedRewrite rewrite = prepareRewrite(tableId, chooseInputs);
+        if (rewrite == null) {
+            return false;
+        }
+        try {
+            long startNanos = ticker.read();
+            TransactionChanges changes = pool.writeFiles(rewrite.writer);
+            commitChanges(changes);
+            List<String> outputKeys = changes.getRewritesList().stream()
+                    .flatMap(part -> part.getOutputsList().stream())
+                    .map(output -> output.getFile().getObject().getKey())
+                    .toList();
+            progress.fullObjectKeys.addAll(outputKeys.subList(0, Math.max(0, outputKeys.size() - 1)));
+            LOG.debug(
+                    "rewrote segments of table {} in database {} as {} files in {} ms",
+                    tableId,
+                    database.getName(),
+                    outputKeys.size(),
+                    (ticker.read() - startNanos) / 1_000_000);
+            return rewrite.isPurge;
+        } finally {
+            rewrite.releasePin.run();
+        }
+    }
+
+    private @Nullable PreparedRewrite prepareRewrite(
+            long tableId, Function<TableSnapshot, List<Segment>> chooseInputs) {
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
             DatabaseState state = snapshot.getState();
             boolean exists = state.getCatalog().getRelations().stream().anyMatch(relation -> relation.id() == tableId);
             List<Segment> inputs = exists ? chooseInputs.apply(state.getTable(tableId)) : List.of();
-            if (inputs.isEmpty()) {
-                return false;
-            }
-            long startNanos = ticker.read();
-            TransactionChanges changes = pool.writeFiles(() -> Changes.rewriteSegments(state, tableId, inputs));
-            commitChanges(changes);
-            List<DataFile> outputs = state.listNewFiles(changes).stream()
-                    .flatMap(files -> files.files().stream())
-                    .toList();
-            outputs.stream()
-                    .limit(Math.max(0, outputs.size() - 1))
-                    .forEach(file -> progress.fullObjectKeys.add(file.getObjectKey()));
-            LOG.debug(
-                    "rewrote {} segments of table {} in database {} as {} rows in {} ms",
-                    inputs.size(),
-                    tableId,
-                    database.getName(),
-                    outputs.stream().mapToLong(DataFile::getRowCount).sum(),
-                    (ticker.read() - startNanos) / 1_000_000);
-            return inputs.size() == 1 && inputs.getFirst().data() instanceof DataFile;
+            return inputs.isEmpty()
+                    ? null
+                    : new PreparedRewrite(
+                            Changes.prepareRewrite(state, tableId, inputs),
+                            inputs.size() == 1 && inputs.getFirst().data() instanceof DataFile,
+                            snapshot.detachPin());
         }
     }
 

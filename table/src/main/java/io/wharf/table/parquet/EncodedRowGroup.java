@@ -9,7 +9,9 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.parquet.ChunkEncoder.Page;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -95,11 +97,15 @@ public final class EncodedRowGroup {
                                 .mapToLong(ByteBuffer::remaining)
                                 .sum();
         List<StoredPage> storedPages = new ArrayList<>();
-        for (int index = 0; index < pages.size(); index++) {
-            Page page = pages.get(index);
+        // Each page leaves the heap once it is compressed.
+        Queue<Page> remainingPages = new ArrayDeque<>(pages);
+        pages.clear();
+        while (!remainingPages.isEmpty()) {
+            int index = storedPages.size();
+            Page page = remainingPages.remove();
             ByteBuffer content = !compresses
                     ? page.content().getContent()
-                    : index < samples.size() ? compressedSamples.get(index) : compressPage(page, compressor);
+                    : index < compressedSamples.size() ? compressedSamples.get(index) : compressPage(page, compressor);
             storedPages.add(new StoredPage(
                     page.header()
                             .setUncompressed_page_size(page.content().getSize())
@@ -118,11 +124,9 @@ public final class EncodedRowGroup {
     private static ByteBuffer compressPage(Page page, ZstdCompressCtx compressor) {
         ByteBuffer content = page.content().getContent();
         byte[] compressed = new byte[(int) Zstd.compressBound(content.remaining())];
-        return ByteBuffer.wrap(
-                compressed,
-                0,
-                compressor.compressByteArray(
-                        compressed, 0, compressed.length, content.array(), content.arrayOffset(), content.remaining()));
+        int length = compressor.compressByteArray(
+                compressed, 0, compressed.length, content.array(), content.arrayOffset(), content.remaining());
+        return ByteBuffer.wrap(Arrays.copyOf(compressed, length));
     }
 
     private ColumnChunk writeChunk(Chunk chunk, CountingOutputStream output, Queue<OffsetIndex> offsetIndexes)
