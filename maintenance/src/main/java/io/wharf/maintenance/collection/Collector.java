@@ -11,5 +11,8 @@ interface Collector {
      */
     void fixHorizon();
 
+    /** Deletes the log entries that {@link #fixHorizon} has released. It may run beside the same step of other databases. */
+    default void trimLog() {}
+
     void deleteGarbage(PinSet pins);
 }

@@ -1,5 +1,7 @@
 package io.wharf.maintenance.collection;
 
+import com.google.common.base.Ticker;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,15 +34,36 @@ public final class GarbageCollector {
 
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
 
+    /** Trimming that takes longer than this is falling behind, so the next round trims twice as many logs at once. */
+    private static final Duration TARGET_TRIM_DURATION = Duration.ofSeconds(10);
+
+    private static final int MAX_CONCURRENT_TRIM_COUNT = 32;
+
+    /** The keys of dead objects take at most this fraction of the heap. */
+    private static final int HEAP_DIVISOR = 32;
+
+    private static final int BYTES_PER_KEY = 256;
+
     private record CollectorKey(String databaseId, boolean dropped) {}
 
     private final CommitService commitService;
     private final Duration retention;
+    private final int maxKeyCount;
+    private int concurrentTrimCount = 1;
     private final PinReader pinReader;
     private final CatalogCollector catalogCollector;
     private Map<CollectorKey, Collector> collectors = Map.of();
 
     public GarbageCollector(CommitService commitService, Duration retention) {
+        this(
+                commitService,
+                retention,
+                Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / BYTES_PER_KEY));
+    }
+
+    /** The collector remembers at most {@code maxKeyCount} dead objects, in equal shares for its databases. */
+    public GarbageCollector(CommitService commitService, Duration retention, int maxKeyCount) {
+        this.maxKeyCount = maxKeyCount;
         this.commitService = commitService;
         this.retention = retention;
         CommitEnvironment environment = commitService.getEnvironment();
@@ -63,14 +87,17 @@ public final class GarbageCollector {
             CollectorKey key = new CollectorKey(database.id(), database.dropped());
             Collector collector = Objects.requireNonNullElseGet(collectors.get(key), () -> createCollector(database));
             currentCollectors.put(key, collector);
-            if (collector.isDue(latestVersions.getOrDefault(database.name(), 0L))
-                    && runPhase(database, collector::fixHorizon)) {
-                startedRounds.put(database, collector);
-            }
+            runPhase(database, () -> {
+                if (collector.isDue(latestVersions.getOrDefault(database.name(), 0L))) {
+                    collector.fixHorizon();
+                    startedRounds.put(database, collector);
+                }
+            });
         }
         collectors = currentCollectors;
         if (!startedRounds.isEmpty()) {
             List<NodePins> pins = pinReader.readPins();
+            trimLogs(startedRounds);
             startedRounds.forEach((database, collector) ->
                     runPhase(database, () -> collector.deleteGarbage(PinSet.combinePins(pins, database.id()))));
         }
@@ -84,11 +111,29 @@ public final class GarbageCollector {
         collectGarbage(commitService.getTopology().databases().values());
     }
 
+    private void trimLogs(Map<DatabaseRecord, Collector> rounds) {
+        Ticker ticker = commitService.getEnvironment().ticker();
+        long startNanos = ticker.read();
+        var _ = rounds.entrySet().stream()
+                .gather(Gatherers.mapConcurrent(
+                        concurrentTrimCount, round -> runPhase(round.getKey(), round.getValue()::trimLog)))
+                .toList();
+        long durationNanos = ticker.read() - startNanos;
+        if (durationNanos > TARGET_TRIM_DURATION.toNanos()) {
+            concurrentTrimCount = Math.min(2 * concurrentTrimCount, MAX_CONCURRENT_TRIM_COUNT);
+        } else if (durationNanos < TARGET_TRIM_DURATION.toNanos() / 2) {
+            concurrentTrimCount = Math.max(concurrentTrimCount - 1, 1);
+        }
+    }
+
     private Collector createCollector(DatabaseRecord database) {
         return database.dropped()
                 ? new DroppedDatabaseCollector(database.id(), commitService.getEnvironment(), retention)
                 : new LiveDatabaseCollector(
-                        commitService.getDatabase(database), commitService.getEnvironment(), retention);
+                        commitService.getDatabase(database),
+                        commitService.getEnvironment(),
+                        retention,
+                        () -> Math.ceilDiv(maxKeyCount, collectors.size()));
     }
 
     @CanIgnoreReturnValue

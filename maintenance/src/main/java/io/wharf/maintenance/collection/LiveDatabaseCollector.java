@@ -2,6 +2,7 @@ package io.wharf.maintenance.collection;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Ordering;
 import io.wharf.commit.Counters;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
@@ -17,6 +18,7 @@ import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.table.proto.ObjectReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,6 +28,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +65,7 @@ final class LiveDatabaseCollector implements Collector {
     private final HistoryReader history;
     private final Ticker ticker;
     private final Duration retention;
+    private final IntSupplier maxKeyCount;
     private final ArrayDeque<VersionSample> versionSamples = new ArrayDeque<>();
     private final Map<String, Long> deadVersionsByKey = new HashMap<>();
     private final ReferencedObjects referencedObjects = new ReferencedObjects();
@@ -71,8 +76,16 @@ final class LiveDatabaseCollector implements Collector {
     private long observedAtNanos;
     /** The marks of {@link #deadVersionsByKey} reflect the entries up to this version that share files. */
     private long sharingCheckedVersion;
-    /** The marks of the first round have this version, however long their objects have been garbage. */
+    /** The marks of the first round, and of one that finds omitted keys, have up to this version, however long their objects have been garbage. */
     private long firstMarkedVersion;
+
+    /** Whether keys were left out for lack of memory since the last full listing began. */
+    private boolean hasOmittedKeys;
+
+    private boolean hasRelistedKeys;
+
+    /** The oldest version from which a writer could still upload at the last round. */
+    private long firstUploadVersion;
 
     private long backdatedFloorVersion;
     // As of the last round, so that a round does not list the checkpoints of the whole history retention.
@@ -86,7 +99,9 @@ final class LiveDatabaseCollector implements Collector {
     // revocation.
     private long firstValidLeaseVersion;
 
-    LiveDatabaseCollector(Database database, CommitEnvironment environment, Duration retention) {
+    LiveDatabaseCollector(
+            Database database, CommitEnvironment environment, Duration retention, IntSupplier maxKeyCount) {
+        this.maxKeyCount = maxKeyCount;
         this.database = database;
         this.log = new ManifestLog(environment.store(), database.getId());
         this.deleter = new ObjectDeleter(log);
@@ -109,7 +124,8 @@ final class LiveDatabaseCollector implements Collector {
             return false;
         }
         listedAtNanos = ticker.read();
-        return !listCandidates(log.getDataPrefix(), horizonVersion).isEmpty();
+        return !deleter.listKeys(log.getDataPrefix(), firstUploadVersion, this::isCandidate, 1)
+                .isEmpty();
     }
 
     @Override
@@ -130,34 +146,59 @@ final class LiveDatabaseCollector implements Collector {
     }
 
     @Override
-    public void deleteGarbage(PinSet pins) {
+    public void trimLog() {
         LogRoot root = Objects.requireNonNull(horizonRoot);
         if (root.trimmedVersion() < root.floorVersion()) {
             deleter.deleteEntries(root.trimmedVersion(), root.floorVersion());
             log.updateRoot(current -> current.markTrimmed(root.floorVersion()));
         }
-        if (root.history() != null
+    }
+
+    @Override
+    public void deleteGarbage(PinSet pins) {
+        LogRoot root = Objects.requireNonNull(horizonRoot);
+        firstUploadVersion = UploadLeases.getFirstValidVersion(pins.createRevocation(horizonVersion));
+        if ((root.history() != null || hasRelistedKeys)
                 && root.floorVersion() > backdatedFloorVersion
                 && root.floorVersion() < firstMarkedVersion) {
             backdateMarks(root.floorVersion());
         }
         deleteDeadObjects(root.floorVersion(), pins);
-        boolean listsAll = ticker.read() - nextFullListingNanos >= 0;
+        boolean listsAll = ticker.read() - nextFullListingNanos >= 0
+                || (hasOmittedKeys && deadVersionsByKey.size() <= maxKeyCount.getAsInt() / 2);
+        boolean relistsKeys = listsAll && hasOmittedKeys;
+        hasOmittedKeys &= !listsAll;
         boolean hasUndecidedUploads = markDeadUploads(pins, listsAll);
         markDeadChunks(listsAll);
+        limitMarks();
         // The next listing starts at a checkpoint that was complete before this one.
         listedCheckpointVersion = root.checkpointVersion();
         if (listsAll) {
             nextFullListingNanos = ticker.read() + FULL_LISTING_FACTOR * retention.toNanos();
         }
-        if (firstMarkedVersion == 0) {
+        if (firstMarkedVersion == 0 || relistsKeys) {
+            hasRelistedKeys = relistsKeys;
+            backdatedFloorVersion = 0;
             firstMarkedVersion = readHead(0, true).getVersion();
         }
-        if (!hasUndecidedUploads && deadVersionsByKey.isEmpty() && root.floorVersion() >= horizonVersion) {
+        if (!hasUndecidedUploads
+                && !hasOmittedKeys
+                && deadVersionsByKey.isEmpty()
+                && root.floorVersion() >= horizonVersion) {
             nextRoundNanos = ticker.read() + SETTLED_INTERVAL.toNanos();
         }
         if (listsAll) {
             new Counters(log).addMissingBounds();
+        }
+    }
+
+    /** Keeps the marks of the oldest objects, which mostly expire first. A later full listing finds the others again. */
+    private void limitMarks() {
+        if (deadVersionsByKey.size() > maxKeyCount.getAsInt()) {
+            Ordering.from(Comparator.comparingLong(LiveDatabaseCollector::getKeyVersion))
+                    .greatestOf(deadVersionsByKey.keySet(), deadVersionsByKey.size() - maxKeyCount.getAsInt())
+                    .forEach(deadVersionsByKey::remove);
+            hasOmittedKeys = true;
         }
     }
 
@@ -255,7 +296,12 @@ final class LiveDatabaseCollector implements Collector {
     /** Returns whether an unreferenced object remains whose upload lease is still valid. */
     private boolean markDeadUploads(PinSet pins, boolean listsAll) {
         RevokedUploads revokedBeforeListing = readHead(0, false).revokedUploads();
-        Set<String> candidates = listCandidates(log.getDataPrefix(), listsAll ? 0 : firstValidLeaseVersion);
+        // A key that is referenced now becomes a candidate when it is released, so a full listing need not hold it.
+        referencedObjects.updateCandidates(new HashSet<>(), readHead(0, false).state());
+        Set<String> candidates = listCandidates(
+                log.getDataPrefix(),
+                listsAll ? 0 : firstValidLeaseVersion,
+                key -> listsAll && referencedObjects.containsKey(key));
         boolean shortensListing = !listsAll && candidates.size() >= MAX_RELISTED_OBJECT_COUNT;
         List<String> listedKeys = shortensListing ? List.copyOf(candidates) : List.of();
         LogHead head = readHead(0, false);
@@ -287,7 +333,8 @@ final class LiveDatabaseCollector implements Collector {
 
     /** A later checkpoint holds only chunks of the current one and chunks with a later version in their key. */
     private void markDeadChunks(boolean listsAll) {
-        Set<String> candidates = listCandidates(log.getCheckpointPrefix(), listsAll ? 0 : listedCheckpointVersion);
+        Set<String> candidates = listCandidates(
+                log.getCheckpointPrefix(), listsAll ? 0 : listedCheckpointVersion, currentChunkKeys::contains);
         candidates.addAll(currentChunkKeys);
         LogRoot root = log.readRoot();
         currentChunkKeys = Checkpoints.listChunks(log, root).stream()
@@ -300,12 +347,17 @@ final class LiveDatabaseCollector implements Collector {
                 .forEach(key -> deadVersionsByKey.put(key, root.checkpointVersion()));
     }
 
+    private Set<String> listCandidates(String prefix, long firstVersion, Predicate<String> isExcluded) {
+        List<String> keys = deleter.listKeys(
+                prefix, firstVersion, key -> isCandidate(key) && !isExcluded.test(key), maxKeyCount.getAsInt());
+        hasOmittedKeys |= keys.size() == maxKeyCount.getAsInt();
+        return new HashSet<>(keys);
+    }
+
     /** Objects whose key holds no version were not written by Wharf, and are left alone. */
-    private Set<String> listCandidates(String prefix, long firstVersion) {
-        return deleter.listKeys(prefix, firstVersion).stream()
-                .filter(key -> !deadVersionsByKey.containsKey(key)
-                        && ManifestLog.findKeyVersion(key).isPresent())
-                .collect(Collectors.toCollection(HashSet::new));
+    private boolean isCandidate(String key) {
+        return !deadVersionsByKey.containsKey(key)
+                && ManifestLog.findKeyVersion(key).isPresent();
     }
 
     private LogHead readHead(long minVersion, boolean confirmHead) {

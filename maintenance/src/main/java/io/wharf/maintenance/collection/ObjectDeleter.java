@@ -3,7 +3,9 @@ package io.wharf.maintenance.collection;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /** Deletes objects of one database, a few at a time. */
@@ -18,15 +20,25 @@ final class ObjectDeleter {
     }
 
     List<String> listKeys(String prefix) {
-        return listKeys(prefix, 0);
+        return listKeys(prefix, 0, _ -> true, Integer.MAX_VALUE);
     }
 
-    /** Lists the keys whose last component begins with {@code firstVersion} or a later version. */
-    List<String> listKeys(String prefix, long firstVersion) {
-        String startAfterKey = firstVersion == 0 ? "" : prefix + ManifestLog.formatVersion(firstVersion);
-        return log.getStore().listAllObjects(prefix, startAfterKey).stream()
-                .map(ObjectStore.ObjectSummary::key)
-                .toList();
+    /** Lists the first {@code maxKeyCount} keys that match {@code filter}, and whose last component begins with {@code firstVersion} or a later version. */
+    List<String> listKeys(String prefix, long firstVersion, Predicate<String> filter, int maxKeyCount) {
+        List<String> keys = new ArrayList<>();
+        String position = firstVersion == 0 ? "" : prefix + ManifestLog.formatVersion(firstVersion);
+        while (true) {
+            ObjectStore.ObjectPage page = log.getStore().listObjects(prefix, position, PAGE_SIZE);
+            page.objects().stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .filter(filter)
+                    .limit(maxKeyCount - keys.size())
+                    .forEach(keys::add);
+            if (!page.truncated() || keys.size() == maxKeyCount) {
+                return keys;
+            }
+            position = page.objects().getLast().key();
+        }
     }
 
     void deleteObjects(List<String> keys) {

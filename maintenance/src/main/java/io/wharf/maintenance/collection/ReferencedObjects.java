@@ -32,6 +32,11 @@ final class ReferencedObjects {
         candidates.removeIf(keys::contains);
     }
 
+    /** Returns whether the state of the last update refers to {@code key}. */
+    boolean containsKey(String key) {
+        return keys.contains(key);
+    }
+
     /** Makes {@code unmarkedKeys} candidates of the next update. */
     void addReleasedKeys(List<String> unmarkedKeys) {
         releasedKeys.addAll(unmarkedKeys);
