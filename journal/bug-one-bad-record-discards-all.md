@@ -15,7 +15,7 @@
 - Dropping the record: with an empty peer, two nodes would then report an acknowledged key as absent.
 - Letting a rejoin wait for a lost value: if the write was unfinished and only the bad node had it, its repair needs the vote of the rejoining node. That node skips the key and does not advance its synced epoch, unless its own disk is known to be bad.
 
-**Limit.** A damaged write-ahead log, manifest, state row or whole table file of keys hides which votes are missing, so the node still rejoins as an empty one. If a second disk is empty too, writes may be lost, so only the operator can decide: `--accept-data-loss` rebuilds from the third node (`StorageRepairTest`).
+**Limit.** A damaged write-ahead log, manifest, state row or whole table file of keys hides which votes are missing, so the node needs its [mirror](bug-damaged-log-and-replaced-disk.md), or else rejoins as an empty one. If a second disk is empty too, writes may be lost, so only the operator can decide: `--accept-data-loss` rebuilds from the third node (`StorageRepairTest`).
 
 **Cost.** Storage format 4. The node does not serve during the copy, which needs as much free space as its records.
 

@@ -33,6 +33,7 @@ final class NodeRuntime implements AutoCloseable {
     private final Environment environment;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final RocksRowStore rows;
+    private final MirroredRowStore mirroredRows;
     private final NodeReplicas replicas;
     private final DiskWatchdog watchdog;
     private final RequestRouter router;
@@ -53,8 +54,15 @@ final class NodeRuntime implements AutoCloseable {
                     .readFormattedNodeCount()
                     .ifPresent(nodeCount -> NodeRows.upgradeRows(ShardLayout.createInitial(nodeCount), rows));
             NodeRows.verifyRows(rows);
-            replicas = new NodeReplicas(config.nodeIndex(), rows, blobs, environment.drawRandomLong());
+            mirroredRows = new MirroredRowStore(directory, rows);
         } catch (IOException | RuntimeException e) {
+            rows.close();
+            throw e;
+        }
+        try {
+            replicas = new NodeReplicas(config.nodeIndex(), mirroredRows, blobs, environment.drawRandomLong());
+        } catch (RuntimeException e) {
+            mirroredRows.close();
             rows.close();
             throw e;
         }
@@ -145,6 +153,7 @@ final class NodeRuntime implements AutoCloseable {
         startedThreads.forEach(Thread::interrupt);
         startedThreads.forEach(Uninterruptibles::joinUninterruptibly);
         router.close();
+        mirroredRows.close();
         rows.close();
     }
 }

@@ -48,14 +48,23 @@ final class RocksRowStore implements RowStore, AutoCloseable {
      * Each batch adds a row with its number and deletes that of its predecessor. RocksDB replays later logs after one that is
      * missing, empty or zeroed, and such a gap leaves two rows.
      */
-    private static final ByteString BATCH_ROW_PREFIX = ByteString.copyFromUtf8("N");
+    static final ByteString BATCH_ROW_PREFIX = ByteString.copyFromUtf8("N");
+
+    private enum Mode {
+        SYNCED,
+        UNSYNCED,
+        /** Read-only. Table files may be missing or corrupt. */
+        CORRUPT,
+        /** Like {@link #CORRUPT}, and writes may be missing. */
+        INCOMPLETE
+    }
 
     private final NodeDirectory directory;
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
     private final RocksDB database;
     private final ColumnFamilyHandle metadataFamily;
     private final ColumnFamilyHandle contentFamily;
-    private final WriteOptions syncedWrite;
+    private final WriteOptions writeOptions;
     private final SequenceFile sequenceFile;
     private long batchNumber;
 
@@ -67,10 +76,11 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     }
 
     RocksRowStore(NodeDirectory directory, Path path) throws IOException {
-        this(directory, path, false);
+        this(directory, path, Mode.SYNCED);
     }
 
-    private RocksRowStore(NodeDirectory directory, Path path, boolean isCorrupt) throws IOException {
+    private RocksRowStore(NodeDirectory directory, Path path, Mode mode) throws IOException {
+        boolean isCorrupt = mode == Mode.CORRUPT || mode == Mode.INCOMPLETE;
         this.directory = directory;
         RocksDB.loadLibrary();
         sequenceFile = new SequenceFile(path);
@@ -92,9 +102,11 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         }
         metadataFamily = registerResource(families.getFirst());
         contentFamily = registerResource(families.getLast());
-        syncedWrite = registerResource(new WriteOptions()).setSync(true);
+        writeOptions = registerResource(new WriteOptions()).setSync(mode == Mode.SYNCED);
         try {
-            verifyRecovery(path, syncedSequenceNumber);
+            if (mode != Mode.INCOMPLETE) {
+                verifyRecovery(path, syncedSequenceNumber);
+            }
             if (batchNumber == 0 && !isCorrupt) {
                 writeFirstBatch();
             }
@@ -106,7 +118,30 @@ final class RocksRowStore implements RowStore, AutoCloseable {
 
     /** Opens the records for reading even if table files are missing or corrupt. Only the reads that need those fail. */
     static RocksRowStore openCorruptRows(NodeDirectory directory) throws IOException {
-        return new RocksRowStore(directory, directory.openRecordsDirectory(), true);
+        return new RocksRowStore(directory, directory.openRecordsDirectory(), Mode.CORRUPT);
+    }
+
+    /** Like {@link #openCorruptRows}, but any row may be absent or outdated. Returns null if no row is readable. */
+    static @Nullable RocksRowStore tryOpenIncompleteRows(NodeDirectory directory) throws IOException {
+        try {
+            return new RocksRowStore(directory, directory.openRecordsDirectory(), Mode.INCOMPLETE);
+        } catch (CorruptRecordException e) {
+            return null;
+        }
+    }
+
+    /** Opens rows whose writes survive the end of the process, but are durable only after {@link #syncLog}. */
+    static RocksRowStore openUnsyncedRows(NodeDirectory directory, Path path) throws IOException {
+        return new RocksRowStore(directory, path, Mode.UNSYNCED);
+    }
+
+    void syncLog() throws IOException {
+        try {
+            database.syncWal();
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+        syncSequenceFile();
     }
 
     private void verifyRecovery(Path path, long syncedSequenceNumber) {
@@ -240,7 +275,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                 batch.singleDelete(metadataFamily, encodeBatchKey(batchNumber));
             }
             batch.put(metadataFamily, encodeBatchKey(batchNumber + 1), new byte[0]);
-            database.write(syncedWrite, batch);
+            database.write(writeOptions, batch);
             batchNumber++;
             if (completionBytes > 0 && hasSpace()) {
                 completionBytes = 0;
@@ -307,6 +342,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         String message = String.valueOf(exception.getMessage());
         return (status != null && status.getCode() == Status.Code.Corruption)
                         || message.contains("No such file or directory")
+                        || message.contains("Column family not found")
                         || (message.contains("While pread") && message.contains("Input/output error"))
                 ? new CorruptRecordException(message, exception)
                 : new UncheckedIOException(new IOException(exception.getMessage(), exception));

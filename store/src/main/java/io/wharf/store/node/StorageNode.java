@@ -151,9 +151,20 @@ public final class StorageNode implements AutoCloseable {
         try (RocksRowStore source = RocksRowStore.openCorruptRows(directory);
                 RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
             lostValueCount = RowSalvage.copyRows(source, target);
+        } catch (CorruptRecordException e) {
+            LOG.warn("reading the mirror of the records in {}: {}", config.directory(), e.getMessage());
+            lostValueCount = salvageFromMirror();
         }
         directory.installSalvagedRecords();
         return lostValueCount;
+    }
+
+    private int salvageFromMirror() throws IOException {
+        try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory);
+                RocksRowStore content = RocksRowStore.tryOpenIncompleteRows(directory);
+                RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
+            return RowSalvage.copyRows(mirror, key -> content == null ? null : content.getRow(key), target);
+        }
     }
 
     private void superviseRuntime() {

@@ -65,6 +65,9 @@ public final class NodeRows {
     /** Reads all rows except the content, and throws {@link CorruptRecordException} unless they agree. Call it before any write. */
     public static void verifyRows(RowStore rows) {
         readMap(rows).ifPresent(map -> openPartitions(map, rows, Map.of()).forEach(RecordTable::verifyIndexRows));
+        for (ByteString prefix : List.of(STATE_ROW_PREFIX, WitnessTable.ROW_PREFIX)) {
+            rows.scanRows(prefix, prefix, (_, _) -> true);
+        }
     }
 
     /** Returns one table for each partition, which no later version of {@code map} changes. */

@@ -300,7 +300,7 @@ final class RecordTable {
     }
 
     /** The write id in the key lets a reader detect that the record changed between its two reads. */
-    private ByteString getContentKey(KeyRecord record) {
+    ByteString getContentKey(KeyRecord record) {
         return contentPrefix
                 .concat(record.getKey())
                 .concat(encodeBallot(record.getValue().getWriteId()));

@@ -3,11 +3,14 @@ package io.wharf.store.replica;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.protocol.Records;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies what is readable of corrupt rows to an empty store. A record whose value is unreadable keeps its ballot, which both
@@ -16,12 +19,14 @@ import java.util.function.Supplier;
 public final class RowSalvage {
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
+    private final Function<ByteString, @Nullable ByteString> contentReader;
     private final RowStore target;
     private final Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
     private int batchBytes;
     private int lostValueCount;
 
-    private RowSalvage(RowStore target) {
+    private RowSalvage(Function<ByteString, @Nullable ByteString> contentReader, RowStore target) {
+        this.contentReader = contentReader;
         this.target = target;
     }
 
@@ -32,7 +37,13 @@ public final class RowSalvage {
      */
     @CanIgnoreReturnValue
     public static int copyRows(RowStore source, RowStore target) {
-        RowSalvage salvage = new RowSalvage(target);
+        return copyRows(source, source::getRow, target);
+    }
+
+    /** Reads the content rows with {@code contentReader}. Their keys include the write id, so an outdated store will do. */
+    public static int copyRows(
+            RowStore source, Function<ByteString, @Nullable ByteString> contentReader, RowStore target) {
+        RowSalvage salvage = new RowSalvage(contentReader, target);
         NodeRows.readMap(source).ifPresent(map -> {
             List<RecordTable> sourceTables = NodeRows.openPartitions(map, source, Map.of());
             List<RecordTable> targetTables = NodeRows.openPartitions(map, target, salvage.batch);
@@ -73,8 +84,9 @@ public final class RowSalvage {
     }
 
     private void copyRecord(RecordTable sourceTable, RecordTable targetTable, KeyRecord vote) {
-        KeyRecord record = tryRead(() -> sourceTable.getRecordWithContent(vote.getKey(), Long.MAX_VALUE))
+        KeyRecord record = tryRead(() -> sourceTable.getRecord(vote.getKey()))
                 .filter(stored -> stored.getBallot().equals(vote.getBallot()))
+                .flatMap(stored -> addContent(sourceTable, stored))
                 .orElseGet(() -> KeyRecord.newBuilder()
                         .setKey(vote.getKey())
                         .setBallot(vote.getBallot())
@@ -86,6 +98,15 @@ public final class RowSalvage {
         if (batchBytes >= MAX_BATCH_BYTES) {
             writeBatch();
         }
+    }
+
+    /** Returns empty if the inline content of {@code record} is unreadable. */
+    private Optional<KeyRecord> addContent(RecordTable sourceTable, KeyRecord record) {
+        return Records.hasInlineContent(record.getValue())
+                ? tryRead(() -> Optional.ofNullable(contentReader.apply(sourceTable.getContentKey(record))))
+                        .flatMap(Function.identity())
+                        .map(content -> record.toBuilder().setContent(content).build())
+                : Optional.of(record);
     }
 
     private void writeBatch() {

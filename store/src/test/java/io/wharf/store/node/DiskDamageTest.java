@@ -221,6 +221,7 @@ class DiskDamageTest extends StorageClusterFixture {
         verifyObjects();
         cluster.stopNode(0);
         flipBit(findLargestFile(0, ".log"), 1000);
+        NodeDirectory.deleteTree(getNodePath(0).resolve("records.mirror"));
 
         cluster.startNode(new StorageNodeConfig(getNodePath(0), 0, addresses).withReservedBytes(1 << 20));
         cluster.awaitUp(0);

@@ -67,25 +67,51 @@ class RecoveryScenarioTest {
         assertKeyCount("before-", 40);
     }
 
-    /** Without witnesses, the shard that would record the loss has no quorum. */
-    @Test
-    void needsAReplacementAtTheSameAddressForAVoterOfTheMovingMap() {
-        startCluster(3, 4, 0);
-        putKeys("before-", 40);
+    /** Without witnesses, the shard that records the loss has no quorum until its replicas learn of the loss. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesLostVoterOfTheMovingMap(boolean restartsOtherNodes) {
+        int lostNode = crashVoterOfTheMovingMap();
+        IntStream.range(0, nodes.size())
+                .filter(node -> restartsOtherNodes && node != lostNode)
+                .forEach(node -> faults.restartNode(node, 0));
+        advanceTime(Duration.ofSeconds(10));
+        runClient(router -> assertThatThrownBy(() -> new StoreMembership(router).readLayout())
+                .isInstanceOf(StoreUnavailableException.class));
+
         runClient(router -> {
             StoreMembership membership = new StoreMembership(router);
-            membership.addNode(3, "spare:3");
-            membership.removeNode(0, false);
+            assertThatThrownBy(() -> membership.removeNode(lostNode, true))
+                    .hasMessageContaining("add its replacement first");
+            membership.addNode(4, "spare:4");
+            membership.removeNode(lostNode, true);
         });
-        int lostNode = crashVoterDuringHandover(true);
-        runClient(router -> assertThatThrownBy(() -> new StoreMembership(router).removeNode(lostNode, true))
-                .isInstanceOf(StoreUnavailableException.class));
+
+        awaitCondition(() -> getLayout(3).listNodes(MapNode.State.REMOVED).containsAll(List.of(0, lostNode)));
+        assertKeyCount("before-", 40);
+    }
+
+    @Test
+    void replacesVoterOfTheMovingMapAtTheSameAddress() {
+        int lostNode = crashVoterOfTheMovingMap();
+        advanceTime(Duration.ofSeconds(10));
 
         nodes.get(lostNode).emptyDisk();
         faults.startNode(lostNode);
 
         awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
         assertKeyCount("before-", 40);
+    }
+
+    private int crashVoterOfTheMovingMap() {
+        startCluster(3, 5, 0);
+        putKeys("before-", 40);
+        runClient(router -> {
+            StoreMembership membership = new StoreMembership(router);
+            membership.addNode(3, "spare:3");
+            membership.removeNode(0, false);
+        });
+        return crashVoterDuringHandover(true);
     }
 
     @Test
@@ -224,6 +250,54 @@ class RecoveryScenarioTest {
         });
 
         assertKeyCount("", 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void readsKeysThatAFullNodeMissedAfterAnotherNodeStops(int witnessCount) {
+        missKeysOnFullNode(witnessCount);
+
+        nodes.get(1).crashNode();
+
+        assertMissedKeysAreReadable();
+        runOnStore(store -> store.deleteObject("missed-0"));
+        assertKeyCount("missed-", 19);
+    }
+
+    @Test
+    void isNotUpWithAnOldDiskWhoseOnlySourceIsAFullNode() {
+        missKeysOnFullNode(0);
+        crashAndExcludeNode(1);
+
+        nodes.get(2).restoreLastSnapshot();
+        faults.startNode(2);
+        advanceTime(Duration.ofSeconds(20));
+
+        assertThat(nodes.get(2).isUp()).isFalse();
+        runOnStore(store ->
+                assertThatThrownBy(() -> store.getObject("missed-0")).isInstanceOf(StoreUnavailableException.class));
+        faults.startNode(1);
+        nodes.get(0).getDisk().setFull(false);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        nodes.get(1).crashNode();
+        assertMissedKeysAreReadable();
+    }
+
+    /** Node 0 is full, and the last snapshot of node 2 lacks the keys. */
+    private void missKeysOnFullNode(int witnessCount) {
+        startCluster(3, 3, witnessCount);
+        nodes.get(2).takeSnapshot();
+        nodes.get(0).getDisk().setFull(true);
+        nodes.get(0).getDisk().exhaustCompletionBudget();
+        putKeys("missed-", 20);
+        advanceTime(Duration.ofSeconds(5));
+    }
+
+    private void assertMissedKeysAreReadable() {
+        runOnStore(store -> IntStream.range(0, 20)
+                .forEach(index -> assertThat(
+                                store.getObject("missed-" + index).orElseThrow().content())
+                        .isEqualTo(CONTENT)));
     }
 
     @Test

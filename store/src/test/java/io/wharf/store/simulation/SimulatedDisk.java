@@ -22,6 +22,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
     private final Map<ByteString, ByteString> blobs = new TreeMap<>(Records.KEY_ORDER);
     private final NavigableSet<ByteString> unreadableKeys = new TreeSet<>(Records.KEY_ORDER);
     private boolean full;
+    private boolean admitsCompletions = true;
 
     SimulatedDisk copyBlobs() {
         SimulatedDisk copy = new SimulatedDisk();
@@ -54,6 +55,12 @@ final class SimulatedDisk implements RowStore, BlobStore {
 
     void setFull(boolean full) {
         this.full = full;
+        admitsCompletions |= !full;
+    }
+
+    /** Lasts until the disk has space again. */
+    void exhaustCompletionBudget() {
+        admitsCompletions = false;
     }
 
     /** Returns the letter of each row, in order. */
@@ -93,7 +100,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
 
     @Override
     public boolean tryAdmitCompletion(long sizeBytes) {
-        return true;
+        return admitsCompletions;
     }
 
     @Override

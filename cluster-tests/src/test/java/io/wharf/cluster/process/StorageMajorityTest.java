@@ -15,8 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The storage nodes that run cannot rule out the loss of a write, and so do not serve. */
-class StorageKnownIssuesTest {
+/** Combined faults after which at least two storage nodes run. */
+class StorageMajorityTest {
     private static final String WRITES_RESUME = "writes resume within 15 s";
 
     @Test
@@ -46,7 +46,6 @@ class StorageKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = WRITES_RESUME)
     void servesWithOneUnreadableManifestAndOneEmptyDisk(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             cluster.killNode("storage-0");

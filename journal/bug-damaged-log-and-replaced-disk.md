@@ -1,0 +1,20 @@
+# A damaged log or manifest and one replaced disk stopped the store
+
+**Found by** the model-run developer who fixed [the loss of single records](bug-one-bad-record-discards-all.md).
+
+**Symptom.** RocksDB's write-ahead log, manifest or a table file of keys was damaged on a node that was `up`. The operator replaced another disk, as the manual allows. The first node then discarded its records, and both stayed `recovering`. A test of the fix also showed that a node without its `CURRENT` file could exit with "Column family not found".
+
+**Cause.** Those files were the only record of the node's votes. Without it, nothing shows whether the third node missed a write.
+
+**Fix.** The node writes all rows except the content to a second RocksDB. Salvage takes the ballots and states from there, the content from the damaged database if that opens, and the other values from the peers. A key whose only other copy was on the replaced disk fails, and is never reported as absent.
+
+**Rejected.**
+- Checking and rewriting the files while the node runs: damage shortly before `kill -9`, or while the node is stopped, would remain.
+- Proving by the witnesses that the third node is complete: under load it often is not.
+- Syncing the mirror with each batch: that doubles the syncs of every commit. Unsynced writes survive the process, so the mirror counts until the kernel's boot id changes, and for good after a shutdown has synced it.
+
+**Limit.** If the node's machine also crashes between the damage and the refill of the other disk, the mirror is not used, and `--accept-data-loss` is still needed.
+
+**Cost.** One unsynced write for each batch, the disk space of the metadata again, and one copy of it at each start.
+
+**Tests.** `MetadataDamageTest`, `MirroredRowStoreTest`, and `StorageMajorityTest.servesWithOneUnreadableManifestAndOneEmptyDisk` with killed processes.

@@ -1,0 +1,138 @@
+package io.wharf.store.node;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.wharf.store.replica.CorruptRecordException;
+import io.wharf.store.replica.RowStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes every row except the content to a second database, the mirror, so that the node still knows its votes after damage to
+ * any file of its records. The mirror is synced only when it is closed. Until then it is complete only while the kernel that
+ * buffers its writes runs. An empty marker file states which of the two holds.
+ */
+final class MirroredRowStore implements RowStore, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MirroredRowStore.class);
+    private static final String DIRECTORY_NAME = "records.mirror";
+    private static final String CLOSED_MARKER_NAME = "CLOSED";
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final int COPY_BATCH_ROW_COUNT = 1024;
+
+    private final RowStore records;
+    private final Path mirrorPath;
+    private final RocksRowStore mirror;
+    private boolean isClosed;
+
+    /** Replaces the mirror by a copy of {@code records}, which the caller has verified and later closes. */
+    MirroredRowStore(NodeDirectory directory, RowStore records) throws IOException {
+        this.records = records;
+        mirrorPath = directory.openSubdirectory(DIRECTORY_NAME);
+        Path bootMarker = mirrorPath.resolve(readBootMarkerName());
+        Files.deleteIfExists(bootMarker);
+        Files.deleteIfExists(mirrorPath.resolve(CLOSED_MARKER_NAME));
+        NodeDirectory.deleteTree(mirrorPath);
+        mirror = RocksRowStore.openUnsyncedRows(directory, directory.openSubdirectory(DIRECTORY_NAME));
+        try {
+            copyRows();
+            Files.createFile(bootMarker);
+        } catch (IOException | RuntimeException e) {
+            mirror.close();
+            throw e;
+        }
+    }
+
+    /** Opens the mirror of the previous run, or throws {@link CorruptRecordException} unless it holds all writes of that run. */
+    static RocksRowStore openCompleteMirror(NodeDirectory directory) throws IOException {
+        Path path = directory.openSubdirectory(DIRECTORY_NAME);
+        if (!Files.exists(path.resolve(CLOSED_MARKER_NAME)) && !Files.exists(path.resolve(readBootMarkerName()))) {
+            throw new CorruptRecordException(
+                    path + " is incomplete, or was not closed before the machine restarted", null);
+        }
+        return RocksRowStore.openUnsyncedRows(directory, path);
+    }
+
+    /** Only Linux has a boot id. On other systems, no later call returns the same name. */
+    private static String readBootMarkerName() throws IOException {
+        return "BOOT-"
+                + (Files.isReadable(BOOT_ID_FILE)
+                        ? Files.readString(BOOT_ID_FILE).strip()
+                        : UUID.randomUUID());
+    }
+
+    private void copyRows() {
+        Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
+        for (char rowKind = 'A'; rowKind <= 'Z'; rowKind++) {
+            ByteString prefix = ByteString.copyFromUtf8(String.valueOf(rowKind));
+            if (rowKind == CONTENT_ROW_KIND || prefix.equals(RocksRowStore.BATCH_ROW_PREFIX)) {
+                continue;
+            }
+            records.scanRows(prefix, prefix, (key, row) -> {
+                batch.put(key, Optional.of(row));
+                if (batch.size() == COPY_BATCH_ROW_COUNT) {
+                    mirror.writeRows(batch);
+                    batch.clear();
+                }
+                return true;
+            });
+        }
+        mirror.writeRows(batch);
+    }
+
+    /** The mirror comes first, so that it holds every row that a reader may have seen. */
+    @Override
+    public void writeRows(Map<ByteString, Optional<ByteString>> changes) {
+        mirror.writeRows(Maps.filterKeys(changes, key -> key.byteAt(0) != CONTENT_ROW_KIND));
+        records.writeRows(changes);
+    }
+
+    @Override
+    public @Nullable ByteString getRow(ByteString key) {
+        return records.getRow(key);
+    }
+
+    @Override
+    public void scanRows(ByteString prefix, ByteString firstKey, BiPredicate<ByteString, ByteString> visitor) {
+        records.scanRows(prefix, firstKey, visitor);
+    }
+
+    @Override
+    public boolean hasSpace() {
+        return records.hasSpace();
+    }
+
+    @Override
+    public boolean hasReservedSpace() {
+        return records.hasReservedSpace();
+    }
+
+    @Override
+    public boolean tryAdmitCompletion(long sizeBytes) {
+        return records.tryAdmitCompletion(sizeBytes);
+    }
+
+    /** No write may run or follow. */
+    @Override
+    public void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        try (mirror) {
+            mirror.syncLog();
+            Files.createFile(mirrorPath.resolve(CLOSED_MARKER_NAME));
+            NodeDirectory.syncPath(mirrorPath);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("cannot sync {}, which is therefore unusable after the machine restarts", mirrorPath, e);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.wharf.store.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.wharf.store.replica.CorruptRecordException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class MirroredRowStoreTest {
+    private static final ByteString COPIED_KEY = ByteString.copyFromUtf8("R-copied");
+    private static final ByteString WRITTEN_KEY = ByteString.copyFromUtf8("R-written");
+    private static final ByteString CONTENT_KEY = ByteString.copyFromUtf8("C-written");
+    private static final ByteString ROW = ByteString.copyFromUtf8("row");
+
+    private NodeDirectory directory;
+    private Path mirrorPath;
+
+    @BeforeEach
+    void writeRows(@TempDir Path path) throws IOException {
+        directory = new NodeDirectory(new StorageNodeConfig(path, 0, Map.of(0, new InetSocketAddress(0))));
+        mirrorPath = path.resolve("records.mirror");
+        try (RocksRowStore records = new RocksRowStore(directory)) {
+            records.writeRows(Map.of(COPIED_KEY, Optional.of(ROW)));
+            try (MirroredRowStore rows = new MirroredRowStore(directory, records)) {
+                rows.writeRows(Map.of(WRITTEN_KEY, Optional.of(ROW), CONTENT_KEY, Optional.of(ROW)));
+            }
+        }
+    }
+
+    @Test
+    void opensClosedMirrorAfterAReboot() throws IOException {
+        changeBootId();
+
+        assertMirrorHoldsMetadata();
+    }
+
+    @Test
+    void opensUnclosedMirrorOnlyBeforeAReboot() throws IOException {
+        Files.delete(mirrorPath.resolve("CLOSED"));
+        assertMirrorHoldsMetadata();
+
+        changeBootId();
+
+        assertThatThrownBy(() -> MirroredRowStore.openCompleteMirror(directory).close())
+                .isInstanceOf(CorruptRecordException.class);
+    }
+
+    private void changeBootId() throws IOException {
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(mirrorPath, "BOOT-*")) {
+            Files.move(markers.iterator().next(), mirrorPath.resolve("BOOT-earlier"));
+        }
+    }
+
+    private void assertMirrorHoldsMetadata() throws IOException {
+        try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory)) {
+            assertThat(mirror.getRow(COPIED_KEY)).isEqualTo(ROW);
+            assertThat(mirror.getRow(WRITTEN_KEY)).isEqualTo(ROW);
+            assertThat(mirror.getRow(CONTENT_KEY)).isNull();
+        }
+    }
+}
