@@ -8,6 +8,6 @@
 
 **Fix.** A pass continues after a failed blob, and a node that lacks a blob is `recovering`. A shard can move off such a node. A full replica accepts completions of earlier writes, up to a 32nd of its reserve. The first fix had no such limit, and a second model-run tester showed that an exclusion then filled the disk and stopped the node. It refuses a new value at the prepare, before any replica accepts it, and the proposer reports a full store if that prevents a quorum.
 
-**Cost.** A full replica prepares no log entry in advance, so small entries take two round trips. Beyond that limit, a key that the full node missed is unreadable until the stopped node returns.
+**Cost.** A full replica prepares no log entry in advance, so small entries take two round trips. [A later fix](bug-keys-missed-by-full-node.md) covers the keys beyond that limit.
 
 **Tests.** `StorageRepairTest.removesDeletedBlobsFromFullNodeThatLacksOthers`, `RecoveryScenarioTest.readsAndRefusesWritesWithOneFullAndOneStoppedNode`.

@@ -116,6 +116,11 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
     }
 
     @Override
+    public boolean hasSpaceForBallots() {
+        return records.hasSpaceForBallots();
+    }
+
+    @Override
     public boolean tryAdmitCompletion(long sizeBytes) {
         return records.tryAdmitCompletion(sizeBytes);
     }

@@ -159,6 +159,10 @@ final class NodeDirectory {
         return getUsableBytes() >= config.reservedBytes() / 16;
     }
 
+    boolean hasSpaceForBallots() {
+        return getUsableBytes() >= config.reservedBytes() / 32;
+    }
+
     private static long readUsableBytes(FileStore fileStore) {
         try {
             return fileStore.getUsableSpace();

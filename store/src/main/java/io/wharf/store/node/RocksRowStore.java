@@ -43,6 +43,7 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksRowStore implements RowStore, AutoCloseable {
     private static final long MIB = 1 << 20;
+    private static final long MAX_SMALL_COMPLETION_BYTES = 4096;
 
     /**
      * Each batch adds a row with its number and deletes that of its predecessor. RocksDB replays later logs after one that is
@@ -299,8 +300,14 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     }
 
     @Override
+    public boolean hasSpaceForBallots() {
+        return directory.hasSpaceForBallots();
+    }
+
+    @Override
     public boolean tryAdmitCompletion(long sizeBytes) {
-        if (!hasReservedSpace() || completionBytes + sizeBytes > directory.getMaxCompletionBytes()) {
+        boolean hasFreeSpace = sizeBytes <= MAX_SMALL_COMPLETION_BYTES ? hasSpaceForBallots() : hasReservedSpace();
+        if (!hasFreeSpace || completionBytes + sizeBytes > directory.getMaxCompletionBytes()) {
             return false;
         }
         completionBytes += sizeBytes;

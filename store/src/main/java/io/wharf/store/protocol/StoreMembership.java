@@ -47,6 +47,32 @@ public final class StoreMembership {
 
     /** Begins to move the shards off the node. If it is lost, they are rebuilt from the other replicas. */
     public void removeNode(int index, boolean isLost) {
+        try {
+            recordRemoval(index, isLost);
+        } catch (StoreUnavailableException e) {
+            if (!isLost || !tryDeclareLostToMovingMap(index)) {
+                throw e;
+            }
+            recordRemoval(index, true);
+        }
+    }
+
+    /** During a handover, the map's shard has two voters. If one is lost, the successor must know that before it can vote. */
+    private boolean tryDeclareLostToMovingMap(int index) {
+        ShardClient shard = router.getShard(MapRegister.KEY);
+        if (!shard.getShard().hasDeparting()
+                || !shard.getNodes().contains(index)
+                || !router.getLayout().listNodes(State.LOST).stream().allMatch(node -> node == index)) {
+            return false;
+        }
+        shard.openExchange()
+                .sendRequest(
+                        shard.getNodes(),
+                        shard.createRequest().setDeclareLostNode(index).build());
+        return true;
+    }
+
+    private void recordRemoval(int index, boolean isLost) {
         changeNode(index, layout -> {
             MapNode node = layout.findNode(index)
                     .orElseThrow(() -> new IllegalArgumentException("no storage node has index " + index));

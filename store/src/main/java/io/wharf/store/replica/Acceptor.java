@@ -124,6 +124,7 @@ final class Acceptor {
         }
         if (prepare.hasNewSizeBytes()
                 && !Records.isLive(current)
+                && !current.getValueOmitted()
                 && !hasSpaceFor(prepare.getKey(), prepare.getNewSizeBytes())) {
             return createReply(Code.NO_SPACE);
         }
@@ -179,16 +180,29 @@ final class Acceptor {
             KeyRecord current = table.getRecord(record.getKey());
             if (Records.isHigher(record.getBallot(), current.getBallot())) {
                 // A rejoin may use the reserve: until the replica votes, it cannot accept the deletes that free space.
-                if (status.getVoting() && !hasSpaceFor(current, record)) {
+                boolean omitsValue = status.getVoting() && !hasSpaceFor(current, record);
+                if (omitsValue && !rows.hasSpaceForBallots()) {
                     return createReply(Code.NO_SPACE);
                 }
                 raiseEpoch(record.getBallot().getEpoch());
-                replaceRecord(current, record);
-            } else if (current.getValueLost() && record.getBallot().equals(current.getBallot())) {
+                replaceRecord(current, omitsValue ? omitValue(record) : record);
+            } else if (current.getValueLost()
+                    && record.getBallot().equals(current.getBallot())
+                    && (!current.getValueOmitted() || hasSpaceFor(current, record))) {
                 replaceRecord(current, record);
             }
         }
         return createReply(Code.OK);
+    }
+
+    /** A voting replica installs only chosen records. With the ballot alone, it forms a quorum with either holder of the value. */
+    private static KeyRecord omitValue(KeyRecord chosen) {
+        return KeyRecord.newBuilder()
+                .setKey(chosen.getKey())
+                .setBallot(chosen.getBallot())
+                .setValueLost(true)
+                .setValueOmitted(true)
+                .build();
     }
 
     private boolean hasSpaceFor(KeyRecord current, KeyRecord record) {

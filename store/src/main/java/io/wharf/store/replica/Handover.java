@@ -70,7 +70,7 @@ final class Handover {
         awaitedNodes.remove(nodeIndex);
         awaitedNodes.removeAll(Peer.pollReplicas(shard).keySet());
         // A lost member is the one bad disk, so the departing replica has this version for good.
-        awaitedNodes.removeIf(node -> shard.getShard().hasDeparting() && shard.isNodeLost(node));
+        awaitedNodes.removeIf(node -> shard.getShard().hasDeparting() && replica.isNodeLost(shard, node));
         if (awaitedNodes.size() > (mayPair ? 1 : 0)) {
             throw new StoreUnavailableException("the handover needs an answer from both other replicas", null);
         }

@@ -60,6 +60,7 @@ final class MembershipMonitor {
         Supplier<WitnessView> witnessPoll = WitnessView.startPoll(shard);
         Map<Integer, Peer> answering = Peer.pollReplicas(shard);
         List<Integer> silentNodes = updateSilentNodes(answering.keySet());
+        replica.getDeclaredLostNodes().removeAll(answering.keySet());
         Peer self = answering.remove(nodeIndex);
         if (self == null) {
             return;
@@ -68,7 +69,7 @@ final class MembershipMonitor {
         trustDisk &= !self.status().getVoting();
         WitnessView witnesses = witnessPoll.get();
         if (needsRejoin(self, peers, witnesses)) {
-            new Rejoin(self, peers, witnesses).rejoinShard(trustDisk, acceptsDataLoss.getAsBoolean());
+            new Rejoin(replica, self, peers, witnesses).rejoinShard(trustDisk, acceptsDataLoss.getAsBoolean());
         } else if (peers.size() == 1) {
             Peer partner = peers.getFirst();
             int thirdNode = self.getThirdNode(partner);

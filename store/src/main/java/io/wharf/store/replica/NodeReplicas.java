@@ -110,6 +110,10 @@ public final class NodeReplicas {
         return blobs.hasSpace();
     }
 
+    boolean hasSpaceForRecords() {
+        return rows.hasSpace();
+    }
+
     /** Records that a quorum has answered a request with this node's cluster id. */
     void confirmMap() {
         mapConfirmed = true;
@@ -196,6 +200,10 @@ public final class NodeReplicas {
         Replica replica = findRequestedReplica(request, assignment);
         if (replica == null) {
             return reportMap(Reply.Code.OTHER_VERSION, request, assignment);
+        }
+        if (request.hasDeclareLostNode()) {
+            replica.getDeclaredLostNodes().add(request.getDeclareLostNode());
+            return Messages.createReply(Reply.Code.OK);
         }
         ReplicaStatus status = request.hasGetStatus() ? replica.getFullStatus() : replica.getStatus();
         Reply.Builder refusal = RequestRules.checkPreconditions(request, status);

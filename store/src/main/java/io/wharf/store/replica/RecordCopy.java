@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class RecordCopy {
     private static final int KEYS_PER_FETCH = 512;
 
-    /** What a copy does with a record whose value the source has lost. */
+    /** What a copy does with a record whose value the source has lost. An omitted value is chosen, so its ballot is always copied. */
     enum LostValues {
         /** Installs the ballot, for which the local replica may have voted, so that no older value can be chosen. */
         COPY,
@@ -62,7 +62,7 @@ final class RecordCopy {
     static boolean copyHigherRecords(Peer self, List<Peer> sources, LostValues lostValues) {
         AtomicBoolean isComplete = new AtomicBoolean(true);
         Predicate<KeyRecord> filter = record -> {
-            if (record.getValueLost() && lostValues == LostValues.SKIP) {
+            if (record.getValueLost() && !record.getValueOmitted() && lostValues == LostValues.SKIP) {
                 isComplete.set(false);
                 return false;
             }

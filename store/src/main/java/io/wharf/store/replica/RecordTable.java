@@ -227,21 +227,22 @@ final class RecordTable {
 
     /** Returns the keys and ballots of the records after {@code startAfterKey} whose values are lost. */
     List<KeyRecord> listLostValues(ByteString startAfterKey, int maxCount) {
-        return listBallots(
-                lostValuePrefix,
-                maxCount,
-                (key, _) -> Records.KEY_ORDER.compare(key, startAfterKey) > 0 && containsKey(key));
+        return listBallots(lostValuePrefix, startAfterKey.concat(ZERO_BYTE), maxCount, (key, _) -> containsKey(key));
     }
 
     /** Returns the keys and ballots of a bucket. */
     List<KeyRecord> listBucket(int bucket) {
-        return listBallots(bucketPrefix.concat(encodeShort(bucket)), Integer.MAX_VALUE, (_, _) -> true);
+        return listBallots(
+                bucketPrefix.concat(encodeShort(bucket)), ByteString.EMPTY, Integer.MAX_VALUE, (_, _) -> true);
     }
 
     /** Returns the keys and ballots of tombstones from epochs before {@code endEpoch}. */
     List<KeyRecord> listTombstones(long endEpoch, int maxCount) {
         return listBallots(
-                tombstonePrefix, maxCount, (key, ballot) -> ballot.getEpoch() < endEpoch && containsKey(key));
+                tombstonePrefix,
+                ByteString.EMPTY,
+                maxCount,
+                (key, ballot) -> ballot.getEpoch() < endEpoch && containsKey(key));
     }
 
     boolean isBlobPending(ByteString blobId) {
@@ -281,9 +282,10 @@ final class RecordTable {
                 + LogKeys.hashKey(key, BUCKET_IGNORED_DIGIT_COUNT, HASH_RANGE) / (HASH_RANGE / BUCKETS_PER_SLOT);
     }
 
-    private List<KeyRecord> listBallots(ByteString prefix, int maxCount, BiPredicate<ByteString, Ballot> filter) {
+    private List<KeyRecord> listBallots(
+            ByteString prefix, ByteString firstKey, int maxCount, BiPredicate<ByteString, Ballot> filter) {
         List<KeyRecord> records = new ArrayList<>();
-        rows.scanRows(prefix, prefix, (rowKey, row) -> {
+        rows.scanRows(prefix, prefix.concat(firstKey), (rowKey, row) -> {
             Ballot ballot = Messages.parseMessage(Ballot.parser(), row);
             ByteString key = rowKey.substring(prefix.size());
             if (filter.test(key, ballot)) {

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Rejoin {
     private static final Logger LOG = LoggerFactory.getLogger(Rejoin.class);
 
+    private final Replica localReplica;
     private final ShardClient shard;
     private final WitnessView witnesses;
     private Peer self;
@@ -29,7 +30,8 @@ final class Rejoin {
     private long fenceEpoch;
 
     /** {@code peers} are the other replicas that answer. */
-    Rejoin(Peer self, List<Peer> peers, WitnessView witnesses) {
+    Rejoin(Replica localReplica, Peer self, List<Peer> peers, WitnessView witnesses) {
+        this.localReplica = localReplica;
         this.shard = self.shard();
         this.witnesses = witnesses;
         this.self = self;
@@ -72,7 +74,7 @@ final class Rejoin {
 
     /** A lost node never answers. It counts as the one bad disk, so the local one is current. */
     private boolean needsLostNode() {
-        return shard.isNodeLost(self.getThirdNode(sources.getFirst()))
+        return localReplica.isNodeLost(shard, self.getThirdNode(sources.getFirst()))
                 && !(witnesses.allowsPairing() && !witnesses.isStale(self) && !witnesses.isStale(sources.getFirst()))
                 && !lacksVotes();
     }

@@ -3,14 +3,18 @@ package io.wharf.store.replica;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.ReplicaStatus;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's replica of one version of a shard. Only the acceptor is confined to the writing thread. */
 final class Replica {
     private final MapShard shard;
     private final Acceptor acceptor;
     private final ReplicaQueries queries;
+    private final Set<Integer> declaredLostNodes = ConcurrentHashMap.newKeySet();
     private volatile ReplicaStatus durableStatus;
     private volatile List<Integer> silentNodes = List.of();
     private volatile List<Integer> unresponsiveNodes = List.of();
@@ -84,6 +88,15 @@ final class Replica {
     void setSilentNodes(List<Integer> silentNodes, List<Integer> unresponsiveNodes) {
         this.unresponsiveNodes = unresponsiveNodes;
         this.silentNodes = silentNodes;
+    }
+
+    /** Returns the mutable set of nodes that the operator has declared lost outside the map, and that have not answered since. */
+    Set<Integer> getDeclaredLostNodes() {
+        return declaredLostNodes;
+    }
+
+    boolean isNodeLost(ShardClient client, int node) {
+        return client.isNodeLost(node) || declaredLostNodes.contains(node);
     }
 
     /** See {@code ReplicaStatus.restored}. */

@@ -71,7 +71,7 @@ public final class ReplicaTasks {
                     "blobs",
                     new BlobReconciler(shard, proposer, replica, replicas)::reconcileBlobs,
                     this::getMonitorInterval);
-            ValueRepair valueRepair = new ValueRepair(shard, proposer, nodeIndex);
+            ValueRepair valueRepair = new ValueRepair(shard, proposer, replicas);
             startTask(
                     "values",
                     () -> {
@@ -79,7 +79,7 @@ public final class ReplicaTasks {
                             valueRepair.repairValues();
                         }
                     },
-                    this::getMonitorInterval);
+                    () -> replicas.hasSpaceForRecords() ? getMonitorInterval() : settings.repairInterval());
             startTask("repair", new RecordRepair(shard, proposer, nodeIndex)::repairRecords, settings::repairInterval);
             if (shard.getNodes().getFirst() == nodeIndex) {
                 startTask("purge", () -> TombstonePurge.purgeTombstones(shard, nodeIndex), settings::purgeInterval);

@@ -26,6 +26,9 @@ public interface RowStore {
     /** Returns whether the last part of the disk, which only metadata may use, has space. */
     boolean hasReservedSpace();
 
+    /** Returns whether the disk has space for the ballots of values that it has no space for. */
+    boolean hasSpaceForBallots();
+
     /** Returns whether a full disk admits {@code sizeBytes} to finish a write that another replica has accepted, and counts them. */
     boolean tryAdmitCompletion(long sizeBytes);
 }

@@ -16,12 +16,14 @@ import java.util.function.Consumer;
 final class ValueRepair {
     private final ShardClient shard;
     private final Proposer proposer;
+    private final NodeReplicas replicas;
     private final int nodeIndex;
 
-    ValueRepair(ShardClient shard, Proposer proposer, int nodeIndex) {
+    ValueRepair(ShardClient shard, Proposer proposer, NodeReplicas replicas) {
         this.shard = shard;
         this.proposer = proposer;
-        this.nodeIndex = nodeIndex;
+        this.replicas = replicas;
+        this.nodeIndex = replicas.getNodeIndex();
     }
 
     /** Passes the keys and ballots of the lost values of {@code self} to {@code consumer} in non-empty pages. */
@@ -43,10 +45,21 @@ final class ValueRepair {
         Peer self = Peer.fetchReplica(shard, nodeIndex);
         List<Integer> sourceNodes = new ArrayList<>(Shards.listBlobSources(shard.getShard()));
         sourceNodes.removeIf(node -> node == nodeIndex);
-        findLostValues(self, page -> page.forEach(lost -> copyValue(self, lost, sourceNodes)));
+        findLostValues(
+                self,
+                page -> page.stream().filter(this::isRepairable).forEach(lost -> copyValue(self, lost, sourceNodes)));
         if (self.status().getVoting()) {
-            findLostValues(self, page -> page.forEach(lost -> installRecord(self, proposer.settleKey(lost.getKey()))));
+            findLostValues(
+                    self,
+                    page -> page.stream()
+                            .filter(this::isRepairable)
+                            .forEach(lost -> installRecord(self, proposer.settleKey(lost.getKey()))));
         }
+    }
+
+    private boolean isRepairable(KeyRecord lost) {
+        return replicas.hasSpaceForRecords()
+                || !replicas.readRecord(lost.getKey()).getValueOmitted();
     }
 
     /** A ballot has one value, so any copy will do. Nodes that do not answer are removed from {@code sourceNodes}. */

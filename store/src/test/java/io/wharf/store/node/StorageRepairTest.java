@@ -46,6 +46,24 @@ class StorageRepairTest extends StorageClusterFixture {
     }
 
     @Test
+    void readsKeysThatAFullNodeMissedAfterAnotherNodeStops() throws IOException {
+        cluster.stopNode(0);
+        // Between a 32nd and a 16th of the reserve is free, so the node stores ballots but no value.
+        cluster.startNode(cluster.getConfig(0)
+                .withReservedBytes(23 * Files.getFileStore(directory).getUsableSpace()));
+        cluster.awaitUp(0);
+        putObject("missed", 30_000);
+        AWAIT.until(() -> cluster.getStatus(0).state() == StorageNodeStatus.State.RECOVERING);
+
+        cluster.stopNode(1);
+        verifyObjects();
+
+        cluster.stopNode(0);
+        cluster.startNode(cluster.getConfig(1));
+        cluster.startNodeAndAwaitUp(0);
+    }
+
+    @Test
     void servesClientAndNodeThatWereStartedBeforeTheWitnessWasAdded() {
         int witness = cluster.configureWitness();
         cluster.startNode(cluster.getConfig(witness));

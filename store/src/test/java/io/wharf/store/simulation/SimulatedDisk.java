@@ -99,6 +99,11 @@ final class SimulatedDisk implements RowStore, BlobStore {
     }
 
     @Override
+    public boolean hasSpaceForBallots() {
+        return true;
+    }
+
+    @Override
     public boolean tryAdmitCompletion(long sizeBytes) {
         return admitsCompletions;
     }

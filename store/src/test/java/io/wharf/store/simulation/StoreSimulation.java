@@ -70,6 +70,7 @@ final class StoreSimulation {
     private final int spareNodeCount;
     private final boolean checksProgress;
     private final boolean prefersOutages;
+    private final boolean hasPartialDiskFaults;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
@@ -87,8 +88,9 @@ final class StoreSimulation {
         this(seed, bug, false);
     }
 
-    /** With {@code hasPartialDiskFaults}, corrupt, foreign and hung disks replace some of the other faults. */
+    /** With {@code hasPartialDiskFaults}, corrupt, foreign and hung disks replace some of the other faults, and voters of the moving map are lost. */
     StoreSimulation(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
+        this.hasPartialDiskFaults = hasPartialDiskFaults;
         random = new Random(new SplittableRandom(seed).nextLong());
         initialLayout = ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3);
         latestLayout = initialLayout;
@@ -178,10 +180,32 @@ final class StoreSimulation {
             }
             for (MapShard shard : getLatestLayout().getMap().getShardsList()) {
                 if (Shards.isMoving(shard) && shard.getVersion() > mapVersion && random.nextBoolean()) {
+                    if (hasPartialDiskFaults
+                            && shard.hasDeparting()
+                            && shard.equals(getLatestLayout().getShard(MapRegister.KEY))
+                            && random.nextBoolean()) {
+                        loseVoterOfMap(shard);
+                    }
                     faults.injectMoveFault(shard);
                     faultsDuringMoves++;
                 }
             }
+        }
+    }
+
+    /** Cuts off a voter during the handover of the map's shard, and declares it lost. It returns unaware of that. */
+    private void loseVoterOfMap(MapShard shard) {
+        int voter = shard.getMembers((shard.getMovingPosition() + 1) % ShardLayout.REPLICA_COUNT)
+                .getNode();
+        if (faults.tryLoseNode(voter)) {
+            faults.isolateNode(voter, nodes.size() + clientProcesses.size() + 1, random.nextLong(8_000_000_000L));
+            startProcess(router -> {
+                try {
+                    new StoreMembership(router).removeNode(voter, true);
+                } catch (IllegalArgumentException | StoreUnavailableException e) {
+                    // The replicas may have acted on a declaration that the map never records.
+                }
+            });
         }
     }
 
