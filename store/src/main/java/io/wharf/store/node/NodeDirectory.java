@@ -102,6 +102,11 @@ final class NodeDirectory {
         return config.directory().resolve("records");
     }
 
+    /** The directory's modification time is that at which its records were discarded. */
+    Path getCorruptRecordsPath() {
+        return config.directory().resolve("records.corrupt");
+    }
+
     /** Returns the directory of the records, after replacing them by salvaged ones if there are any. */
     Path openRecordsDirectory() throws IOException {
         Path salvaged = config.directory().resolve(SALVAGED_NAME);
@@ -130,9 +135,10 @@ final class NodeDirectory {
 
     /** Sets all records aside in one atomic step, so that the node rejoins as an empty one. The blobs stay. */
     void discardRecords() throws IOException {
-        Path discarded = config.directory().resolve("records.corrupt");
+        Path discarded = getCorruptRecordsPath();
         deleteTree(discarded);
         deleteTree(config.directory().resolve(SALVAGING_NAME));
+        MoreFiles.touch(getRecordsPath());
         Files.move(getRecordsPath(), discarded, StandardCopyOption.ATOMIC_MOVE);
         syncPath(config.directory());
     }
@@ -157,6 +163,10 @@ final class NodeDirectory {
 
     boolean hasSpaceForMetadata() {
         return getUsableBytes() >= config.reservedBytes() / 16;
+    }
+
+    boolean hasSpaceForCopy(long sizeBytes) {
+        return getUsableBytes() - sizeBytes >= config.reservedBytes() / 4;
     }
 
     boolean hasSpaceForBallots() {

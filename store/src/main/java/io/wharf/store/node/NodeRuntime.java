@@ -73,6 +73,8 @@ final class NodeRuntime implements AutoCloseable {
         tasks.startTasks();
         Scrubber scrubber = new Scrubber(config, replicas, blobs, environment, this::reportSuspectBlob);
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
+        ContentEraser eraser = new ContentEraser(directory, rows, tasks::isUp);
+        startThread("erase", () -> repeatTask(config.scrubInterval(), eraser::eraseIfDue));
         startThread("sequence", () -> repeatTask(SEQUENCE_SYNC_INTERVAL, rows::syncSequenceFile));
         startThread("reclaim", () -> repeatTask(RECLAIM_INTERVAL, blobs::reclaimSpace));
     }
@@ -150,6 +152,7 @@ final class NodeRuntime implements AutoCloseable {
         synchronized (this) {
             startedThreads = List.copyOf(threads);
         }
+        rows.cancelCompactions();
         startedThreads.forEach(Thread::interrupt);
         startedThreads.forEach(Uninterruptibles::joinUninterruptibly);
         router.close();

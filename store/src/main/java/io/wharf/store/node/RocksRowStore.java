@@ -1,14 +1,20 @@
 package io.wharf.store.node;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.RowStore;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,11 +29,13 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -45,6 +53,9 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final long MAX_SMALL_COMPLETION_BYTES = 4096;
 
+    /** Trimming a log empties whole blob files. Each compaction copies what is live in this share of the oldest. */
+    private static final double BLOB_AGE_CUTOFF = 0.01;
+
     /**
      * Each batch adds a row with its number and deletes that of its predecessor. RocksDB replays later logs after one that is
      * missing, empty or zeroed, and such a gap leaves two rows.
@@ -61,11 +72,13 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     }
 
     private final NodeDirectory directory;
+    private final Path path;
     private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
     private final RocksDB database;
     private final ColumnFamilyHandle metadataFamily;
     private final ColumnFamilyHandle contentFamily;
     private final WriteOptions writeOptions;
+    private final CompactRangeOptions compactionOptions;
     private final SequenceFile sequenceFile;
     private long batchNumber;
 
@@ -83,7 +96,8 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private RocksRowStore(NodeDirectory directory, Path path, Mode mode) throws IOException {
         boolean isCorrupt = mode == Mode.CORRUPT || mode == Mode.INCOMPLETE;
         this.directory = directory;
-        RocksDB.loadLibrary();
+        this.path = path;
+        RocksLibrary.loadLibrary();
         sequenceFile = new SequenceFile(path);
         long syncedSequenceNumber = sequenceFile.readSequenceNumber();
         List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -104,12 +118,17 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         metadataFamily = registerResource(families.getFirst());
         contentFamily = registerResource(families.getLast());
         writeOptions = registerResource(new WriteOptions()).setSync(mode == Mode.SYNCED);
+        compactionOptions = registerResource(new CompactRangeOptions())
+                .setExclusiveManualCompaction(false)
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
+                .setCanceled(false);
         try {
             if (mode != Mode.INCOMPLETE) {
-                verifyRecovery(path, syncedSequenceNumber);
+                verifyRecovery(syncedSequenceNumber);
             }
             if (batchNumber == 0 && !isCorrupt) {
-                writeFirstBatch();
+                // The first row must be in a table file, or it would be lost together with the first log.
+                startNewLog();
             }
         } catch (RuntimeException e) {
             close();
@@ -145,7 +164,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         syncSequenceFile();
     }
 
-    private void verifyRecovery(Path path, long syncedSequenceNumber) {
+    private void verifyRecovery(long syncedSequenceNumber) {
         long recoveredSequenceNumber = database.getLatestSequenceNumber();
         if (recoveredSequenceNumber < syncedSequenceNumber) {
             throw new CorruptRecordException(
@@ -168,11 +187,85 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         batchNumber = batchNumbers.isEmpty() ? 0 : batchNumbers.getFirst();
     }
 
-    /** The first row must be in a table file, or it would be lost together with the first log. */
-    private void writeFirstBatch() {
+    /** Writes an empty batch, and moves all rows from the logs to table and blob files. */
+    private void startNewLog() {
         writeRows(Map.of());
-        try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
-            database.flush(options, metadataFamily);
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            database.flush(options, List.of(metadataFamily, contentFamily));
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    /** Removes all earlier writes from the logs, which RocksDB keeps for recycling. Writes wait for two small flushes. */
+    void eraseLogs() throws IOException {
+        startNewLog();
+        // Only a write or a flush recycles a log, so the lock keeps an obsolete log from becoming the current one.
+        synchronized (this) {
+            startNewLog();
+            truncateObsoleteLogs();
+            // The current log may itself be a recycled one, with old writes after its end.
+            startNewLog();
+            truncateObsoleteLogs();
+        }
+    }
+
+    private void truncateObsoleteLogs() throws IOException {
+        try (DirectoryStream<Path> logFiles = Files.newDirectoryStream(path, "[0-9]*.log")) {
+            long firstLiveNumber = database.getLongProperty("rocksdb.min-log-number-to-keep");
+            for (Path logFile : logFiles) {
+                if (Long.parseLong(MoreFiles.getNameWithoutExtension(logFile)) < firstLiveNumber) {
+                    try {
+                        Files.write(logFile, new byte[0], StandardOpenOption.TRUNCATE_EXISTING);
+                    } catch (NoSuchFileException e) {
+                        // RocksDB has deleted the log instead of keeping it.
+                    }
+                }
+            }
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    /**
+     * Rewrites all table files of the content, and the oldest {@code blobFileFraction} of its blob files, without the deleted
+     * rows. Returns false after {@link #cancelCompactions}.
+     */
+    boolean tryCompactContent(double blobFileFraction) {
+        try {
+            setBlobAgeCutoff(blobFileFraction);
+            database.compactRange(contentFamily, null, null, compactionOptions);
+            setBlobAgeCutoff(BLOB_AGE_CUTOFF);
+            return true;
+        } catch (RocksDBException e) {
+            if (compactionOptions.canceled()) {
+                return false;
+            }
+            throw convertException(e);
+        }
+    }
+
+    void cancelCompactions() {
+        if (compactionOptions.isOwningHandle()) {
+            compactionOptions.setCanceled(true);
+        }
+    }
+
+    private void setBlobAgeCutoff(double fraction) throws RocksDBException {
+        database.setOptions(
+                contentFamily,
+                MutableColumnFamilyOptions.builder()
+                        .setBlobGarbageCollectionAgeCutoff(fraction)
+                        .build());
+    }
+
+    /** Returns the files with {@code suffix} that are part of the database. Blob files are in the order of their creation. */
+    List<File> listLiveFiles(String suffix) {
+        try {
+            return database.getLiveFiles(false).files.stream()
+                    .filter(name -> name.endsWith(suffix))
+                    .map(name -> new File(path.toFile(), name))
+                    .toList();
         } catch (RocksDBException e) {
             throw convertException(e);
         }
@@ -226,8 +319,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(4096)
                 .setEnableBlobGarbageCollection(true)
-                // Trimming a log empties whole files. Each compaction copies what is live in this share of the oldest.
-                .setBlobGarbageCollectionAgeCutoff(0.01);
+                .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF);
     }
 
     @Override
@@ -259,7 +351,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     }
 
     @Override
-    public void writeRows(Map<ByteString, Optional<ByteString>> changes) {
+    public synchronized void writeRows(Map<ByteString, Optional<ByteString>> changes) {
         try (WriteBatch batch = new WriteBatch()) {
             for (Map.Entry<ByteString, Optional<ByteString>> change : changes.entrySet()) {
                 ByteString key = change.getKey();
