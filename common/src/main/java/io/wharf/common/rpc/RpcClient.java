@@ -13,17 +13,23 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.wharf.common.rpc.RpcException.Reason;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 public final class RpcClient implements AutoCloseable {
     /** A connection is reopened when a call times out after this long without any frame from the server. */
     private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final Duration ADDRESS_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Executor RESOLVER_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("rpc-resolver").daemon().factory());
 
     /** Receives events on the event loop thread, and must not block. */
     @FunctionalInterface
@@ -60,6 +70,7 @@ public final class RpcClient implements AutoCloseable {
     private final InetSocketAddress address;
     private final Listener listener;
     private final boolean isBulk;
+    private final Function<String, List<InetAddress>> resolver;
     private final AtomicLong nextCallId = new AtomicLong();
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean closed;
@@ -70,12 +81,27 @@ public final class RpcClient implements AutoCloseable {
     private volatile @Nullable Session session;
 
     RpcClient(
-            RpcTransport transport, EventLoop eventLoop, InetSocketAddress address, Listener listener, boolean isBulk) {
+            RpcTransport transport,
+            EventLoop eventLoop,
+            InetSocketAddress address,
+            Listener listener,
+            boolean isBulk,
+            Function<String, List<InetAddress>> resolver) {
+        this.resolver = resolver;
         this.isBulk = isBulk;
         this.transport = transport;
         this.eventLoop = eventLoop;
         this.address = address;
         this.listener = listener;
+    }
+
+    /** Returns no address if the lookup fails. */
+    static List<InetAddress> resolveHost(String host) {
+        try {
+            return List.of(InetAddress.getAllByName(host));
+        } catch (UnknownHostException e) {
+            return List.of();
+        }
     }
 
     public InetSocketAddress getAddress() {
@@ -196,26 +222,48 @@ public final class RpcClient implements AutoCloseable {
         private boolean awaitingResponse;
         private long silenceStartNanos;
 
-        /** Resolves a host name again, since its address may have changed. The resolver may block, so it gets a thread of its own. */
+        /** Resolves a host name again, since its address may have changed. */
         void openChannel() {
             String host = address.getHostString();
             if (InetAddresses.isInetAddress(host)) {
                 connectTo(new InetSocketAddress(host, address.getPort()));
-            } else {
-                var _ = CompletableFuture.supplyAsync(
-                                () -> new InetSocketAddress(host, address.getPort()),
-                                Thread.ofPlatform().name("rpc-resolver").daemon()::start)
-                        .thenAcceptAsync(this::connectTo, eventLoop);
+                return;
             }
+            lookUpHost(addresses -> {
+                if (addresses.isEmpty()) {
+                    closeSession(Reason.CONNECTION_LOST, "the host name cannot be resolved");
+                } else {
+                    connectTo(new InetSocketAddress(addresses.getFirst(), address.getPort()));
+                    scheduleAddressCheck(addresses.getFirst());
+                }
+            });
+        }
+
+        /** A cached address may belong to another node of the cluster by now, which would keep the connection open. */
+        private void scheduleAddressCheck(InetAddress connectedAddress) {
+            Runnable checkAddress = () -> lookUpHost(addresses -> {
+                if (addresses.isEmpty() || addresses.contains(connectedAddress)) {
+                    scheduleAddressCheck(connectedAddress);
+                } else {
+                    closeSession(Reason.CONNECTION_LOST, "the host name has a new address");
+                }
+            });
+            var _ = eventLoop.schedule(checkAddress, ADDRESS_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        }
+
+        /** The resolver may block, so it gets another thread. {@code consumer} runs on the event loop, unless the session has ended. */
+        private void lookUpHost(Consumer<List<InetAddress>> consumer) {
+            var _ = CompletableFuture.supplyAsync(() -> resolver.apply(address.getHostString()), RESOLVER_EXECUTOR)
+                    .thenAcceptAsync(
+                            addresses -> {
+                                if (equals(session)) {
+                                    consumer.accept(addresses);
+                                }
+                            },
+                            eventLoop);
         }
 
         private void connectTo(InetSocketAddress target) {
-            if (target.isUnresolved()) {
-                closeSession(Reason.CONNECTION_LOST, "the host name cannot be resolved");
-            }
-            if (!equals(session)) {
-                return;
-            }
             ChannelFuture connecting =
                     transport.createClientBootstrap(eventLoop, isBulk, this).connect(target);
             channel = connecting.channel();

@@ -23,8 +23,10 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wharf.common.ThreadScheduling;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -106,7 +108,7 @@ public final class RpcTransport implements AutoCloseable {
 
     /** Creates a client whose traffic the server keeps off the threads of its other connections. */
     public RpcClient createBulkClient(InetSocketAddress address) {
-        return new RpcClient(this, eventLoops.next(), address, (methodId, payload) -> {}, true);
+        return new RpcClient(this, eventLoops.next(), address, (methodId, payload) -> {}, true, RpcClient::resolveHost);
     }
 
     /** Creates a client that connects on its first call. */
@@ -115,7 +117,11 @@ public final class RpcTransport implements AutoCloseable {
     }
 
     public RpcClient createClient(InetSocketAddress address, RpcClient.Listener listener) {
-        return new RpcClient(this, eventLoops.next(), address, listener, false);
+        return new RpcClient(this, eventLoops.next(), address, listener, false, RpcClient::resolveHost);
+    }
+
+    RpcClient createClientWithResolver(InetSocketAddress address, Function<String, List<InetAddress>> resolver) {
+        return new RpcClient(this, eventLoops.next(), address, (methodId, payload) -> {}, false, resolver);
     }
 
     /** Returns the bytes received on all connections, including frame headers and excluding TLS overhead. */

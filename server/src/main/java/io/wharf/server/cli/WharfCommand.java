@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.sql.SQLException;
 import java.util.Optional;
 import picocli.CommandLine;
@@ -47,6 +48,9 @@ public final class WharfCommand implements StoreProvider {
     public static void main(String[] arguments) {
         // With the default, virtual threads poll the sockets, and some connections starve while all carriers are busy.
         System.setProperty("jdk.pollerMode", "SYSTEM_THREADS");
+        // The defaults, 30 and 10 s, would keep a node that returns at a new address unreachable for as long.
+        Security.setProperty("networkaddress.cache.ttl", "2");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         HeapTarget.findZgcOldGeneration().ifPresent(HeapTarget::startUpdates);
         System.exit(createCommandLine().execute(arguments));
     }
