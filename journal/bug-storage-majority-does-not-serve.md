@@ -8,13 +8,19 @@ Pairing refused every empty disk. But C has been complete since the exclusion, h
 
 **Test.** `RecoveryScenarioTest.refillsEmptyExcludedDiskFromTheOnlyRunningNode`.
 
-## A and W are down: must not serve
+## A and W are down: fixed by a second witness
+
+With one witness, B and C must not serve:
 
 1. B and C acknowledge a write x.
 2. Both stop, and B's disk is rolled back to before x.
 3. A, B and W start.
 
-Their disks are exactly those of a run without x, in which two nodes and all witnesses must serve. They would report x as absent. A second witness avoids the outage.
+Their disks are exactly those of a run without x, in which two nodes and all witnesses must serve. They would report x as absent. A second model-run developer checked this history, and gave local clusters a second witness, as the manual already advised for several hosts.
+
+**Cost.** One more process with a heap of 256 MiB, and two ports. A pairing needs both witnesses.
+
+**Test.** `StorageMajorityTest.servesWithoutOneWitnessAndOneNode`.
 
 ## A was excluded, B and C stop, and A and B start: must not serve
 
@@ -23,3 +29,7 @@ Their disks are exactly those of a run without x, in which two nodes and all wit
 3. A and B start.
 
 A, B and W cannot tell this from a run in which B's disk is current, and serving would lose x. Attesting every write of a complete pair would show the rollback, but the pair would then stop whenever W does. That replaces one outage by another, and adds a sync to each write while a node is down.
+
+The second developer found no protocol that serves in both cases, with any number of witnesses. If the pair attested only while it reaches a witness, step 1 could still happen with all witnesses cut off, and a witness cannot tell that from a crash of B and C. The released guarantee lets the pair serve then, so it stays. `--trust-disk` on B ends the outage, on the operator's word that step 2 did not happen.
+
+**Test.** `StorageMajorityTest.servesAfterTheExcludedNodeAndOneOtherRestart` is expected to fail.
