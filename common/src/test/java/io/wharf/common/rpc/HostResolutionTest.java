@@ -3,6 +3,7 @@ package io.wharf.common.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,8 +35,8 @@ class HostResolutionTest {
 
     @Test
     void reconnectsOnceTheHostNameNoLongerHasTheConnectedAddress() throws Exception {
-        InetAddress oldAddress = InetAddress.getByName("127.0.0.1");
-        InetAddress newAddress = InetAddress.getByName("127.0.0.2");
+        InetAddress oldAddress = InetAddresses.forString("127.0.0.1");
+        InetAddress newAddress = InetAddresses.forString("127.0.0.2");
         AtomicReference<List<InetAddress>> addresses = new AtomicReference<>(List.of(oldAddress));
         AtomicInteger lookupCount = new AtomicInteger();
         try (RpcTransport transport = new RpcTransport("test", 1, "secret");
