@@ -2,7 +2,7 @@
 
 **Found by** the model-run developer who fixed [the loss of single records](bug-one-bad-record-discards-all.md).
 
-**Symptom.** RocksDB's write-ahead log, manifest or a table file of keys was damaged on a node that was `up`. The operator replaced another disk, as the manual allows. The first node then discarded its records, and both stayed `recovering`. A test of the fix also showed that a node without its `CURRENT` file could exit with "Column family not found".
+**Symptom.** RocksDB's write-ahead log, manifest or a table file of keys was damaged on a node that was `up`. The operator replaced another disk, as the manual allows. The first node then discarded its records, and both stayed `recovering`. A test of the fix also showed that a node without its `CURRENT` file could exit with "Column family not found", and that EIO in the log or the manifest made it exit at every start. Both now count as corruption.
 
 **Cause.** Those files were the only record of the node's votes. Without it, nothing shows whether the third node missed a write.
 

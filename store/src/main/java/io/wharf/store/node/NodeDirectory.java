@@ -120,8 +120,12 @@ final class NodeDirectory {
     }
 
     Path createSalvageDirectory() throws IOException {
-        deleteTree(config.directory().resolve(SALVAGING_NAME));
+        deleteSalvageDirectory();
         return openSubdirectory(SALVAGING_NAME);
+    }
+
+    void deleteSalvageDirectory() throws IOException {
+        deleteTree(config.directory().resolve(SALVAGING_NAME));
     }
 
     /** Atomically makes the salvage directory the one that the next {@link #openRecordsDirectory} returns. */
@@ -137,7 +141,6 @@ final class NodeDirectory {
     void discardRecords() throws IOException {
         Path discarded = getCorruptRecordsPath();
         deleteTree(discarded);
-        deleteTree(config.directory().resolve(SALVAGING_NAME));
         MoreFiles.touch(getRecordsPath());
         Files.move(getRecordsPath(), discarded, StandardCopyOption.ATOMIC_MOVE);
         syncPath(config.directory());

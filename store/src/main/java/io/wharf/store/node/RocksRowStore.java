@@ -442,7 +442,8 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         return (status != null && status.getCode() == Status.Code.Corruption)
                         || message.contains("No such file or directory")
                         || message.contains("Column family not found")
-                        || (message.contains("While pread") && message.contains("Input/output error"))
+                        || ((message.contains("While pread") || message.contains("While reading"))
+                                && message.contains("Input/output error"))
                 ? new CorruptRecordException(message, exception)
                 : new UncheckedIOException(new IOException(exception.getMessage(), exception));
     }

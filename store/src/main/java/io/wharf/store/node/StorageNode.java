@@ -140,6 +140,9 @@ public final class StorageNode implements AutoCloseable {
         } catch (CorruptRecordException e) {
             LOG.error("discarding the records in {} and rejoining: {}", config.directory(), e.getMessage());
             directory.discardRecords();
+        } finally {
+            // A copy that has run out of space must not keep the disk full.
+            directory.deleteSalvageDirectory();
         }
         // The operator did not know of this damage when choosing the overrides.
         return new NodeRuntime(config.withOverrides(false, false), directory, environment);

@@ -16,7 +16,6 @@ import io.wharf.store.proto.Reply.Code;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ResolveBlob;
 import io.wharf.store.proto.ShardState;
-import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.Records;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * after its batch of row changes is durable.
  */
 final class Acceptor {
-    private static final int MAX_RESERVED_LOG_ENTRY_BYTES = 256;
-
     private final RecordTable table;
     private final RowStore rows;
     private final BlobStore blobs;
@@ -185,7 +182,7 @@ final class Acceptor {
                     return createReply(Code.NO_SPACE);
                 }
                 raiseEpoch(record.getBallot().getEpoch());
-                replaceRecord(current, omitsValue ? omitValue(record) : record);
+                replaceRecord(current, omitsValue ? OmittedValues.omitValue(record) : record);
             } else if (current.getValueLost()
                     && record.getBallot().equals(current.getBallot())
                     && (!current.getValueOmitted() || hasSpaceFor(current, record))) {
@@ -195,26 +192,14 @@ final class Acceptor {
         return createReply(Code.OK);
     }
 
-    /** A voting replica installs only chosen records. With the ballot alone, it forms a quorum with either holder of the value. */
-    private static KeyRecord omitValue(KeyRecord chosen) {
-        return KeyRecord.newBuilder()
-                .setKey(chosen.getKey())
-                .setBallot(chosen.getBallot())
-                .setValueLost(true)
-                .setValueOmitted(true)
-                .build();
-    }
-
     private boolean hasSpaceFor(KeyRecord current, KeyRecord record) {
         return !Records.isLive(record)
                 || record.getValue().equals(current.getValue())
                 || hasSpaceFor(record.getKey(), record.getValue().getSizeBytes());
     }
 
-    /** Leases, fences and the collector's records must be writable, or a full store could never be emptied. */
     private boolean hasSpaceFor(ByteString key, long sizeBytes) {
-        boolean mayUseReserve = !LogKeys.isLogKey(key) || sizeBytes <= MAX_RESERVED_LOG_ENTRY_BYTES;
-        return rows.hasSpace() || (mayUseReserve && rows.hasReservedSpace());
+        return rows.hasSpace() || (OmittedValues.mayUseReserve(key, sizeBytes) && rows.hasReservedSpace());
     }
 
     /** Removes each record that is still at the given ballot. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -60,6 +61,13 @@ final class RecordCopy {
      */
     @CanIgnoreReturnValue
     static boolean copyHigherRecords(Peer self, List<Peer> sources, LostValues lostValues) {
+        return copyHigherRecords(self, sources, lostValues, UnaryOperator.identity());
+    }
+
+    /** {@code batchMapper} turns each batch of fetched records into those to install. */
+    @CanIgnoreReturnValue
+    static boolean copyHigherRecords(
+            Peer self, List<Peer> sources, LostValues lostValues, UnaryOperator<List<KeyRecord>> batchMapper) {
         AtomicBoolean isComplete = new AtomicBoolean(true);
         Predicate<KeyRecord> filter = record -> {
             if (record.getValueLost() && !record.getValueOmitted() && lostValues == LostValues.SKIP) {
@@ -68,6 +76,8 @@ final class RecordCopy {
             }
             return true;
         };
+        UnaryOperator<List<KeyRecord>> selector =
+                records -> batchMapper.apply(records.stream().filter(filter).toList());
         for (Peer source : sources) {
             Differences.findDifferences(self, source, differences -> {
                 List<KeyRecord> keys = differences.stream()
@@ -82,11 +92,11 @@ final class RecordCopy {
                     for (Peer other : sources) {
                         if (other.node() != source.node()) {
                             List<KeyRecord> supersededKeys = selectSupersededKeys(other, batch);
-                            copyRecords(self, other, supersededKeys, filter);
+                            copyRecords(self, other, supersededKeys, selector);
                             supersededKeys.forEach(remainingKeys::remove);
                         }
                     }
-                    copyRecords(self, source, List.copyOf(remainingKeys), filter);
+                    copyRecords(self, source, List.copyOf(remainingKeys), selector);
                 }
             });
         }
@@ -111,7 +121,8 @@ final class RecordCopy {
         return supersededKeys;
     }
 
-    private static void copyRecords(Peer self, Peer source, List<KeyRecord> keys, Predicate<KeyRecord> filter) {
+    private static void copyRecords(
+            Peer self, Peer source, List<KeyRecord> keys, UnaryOperator<List<KeyRecord>> selector) {
         ShardClient shard = self.shard();
         TransferPacer pacer = new TransferPacer(
                 shard.getEnvironment(),
@@ -123,8 +134,7 @@ final class RecordCopy {
             List<KeyRecord> records = source.queryReplica(shard.createRequest().setFetchRecords(request))
                     .getRecordsList();
             self.callInGeneration(shard.createRequest()
-                    .setInstallRecords(RecordList.newBuilder()
-                            .addAllRecords(records.stream().filter(filter).toList())));
+                    .setInstallRecords(RecordList.newBuilder().addAllRecords(selector.apply(records))));
             copiedCount += records.size();
             pacer.pauseAfterStep();
         }

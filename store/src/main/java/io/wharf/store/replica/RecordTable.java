@@ -80,6 +80,10 @@ final class RecordTable {
                 : Messages.parseMessage(ShardState.parser(), row);
     }
 
+    boolean hasSpace() {
+        return rows.hasSpace();
+    }
+
     void putState(ShardState state) {
         batch.put(stateKey, Optional.of(state.toByteString()));
     }

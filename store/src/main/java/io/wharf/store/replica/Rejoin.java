@@ -119,7 +119,15 @@ final class Rejoin {
         for (Peer source : sources) {
             if (isCompleteWithoutSelf(source)) {
                 self = self.applyFence(Fence.newBuilder().setStopVoting(true));
-                RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.SKIP);
+                RecordCopy.copyHigherRecords(
+                        self,
+                        List.of(source),
+                        RecordCopy.LostValues.SKIP,
+                        records -> isFull()
+                                ? records.stream()
+                                        .filter(OmittedValues::mayUseReserve)
+                                        .toList()
+                                : records);
                 return;
             }
         }
@@ -263,7 +271,16 @@ final class Rejoin {
         // A source that has lost a value has the shard's one bad disk, unless the local disk is known to be bad too.
         // Otherwise the local votes are intact, and the repair of that value may need them.
         return RecordCopy.copyHigherRecords(
-                self, sources, lacksVotes() ? RecordCopy.LostValues.COPY : RecordCopy.LostValues.SKIP);
+                self,
+                sources,
+                lacksVotes() ? RecordCopy.LostValues.COPY : RecordCopy.LostValues.SKIP,
+                records -> sources.size() == 2 && isFull()
+                        ? OmittedValues.omitReplicatedValues(records, sources)
+                        : records);
+    }
+
+    private boolean isFull() {
+        return !localReplica.getQueries().hasSpaceForRecords();
     }
 
     /** Returns whether the local disk is empty or provably old. */

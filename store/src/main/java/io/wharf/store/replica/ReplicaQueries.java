@@ -64,6 +64,10 @@ final class ReplicaQueries {
         };
     }
 
+    boolean hasSpaceForRecords() {
+        return table.hasSpace();
+    }
+
     boolean hasLostValues() {
         return !table.listLostValues(ByteString.EMPTY, 1).isEmpty();
     }

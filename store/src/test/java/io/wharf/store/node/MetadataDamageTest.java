@@ -12,6 +12,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,26 @@ class MetadataDamageTest extends StorageClusterFixture {
 
         IntStream.range(0, 3).forEach(cluster::awaitUp);
         assertThat(getNodePath(1).resolve("records.corrupt")).exists();
+        cluster.stopNode(2);
+        verifyObjects();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST", ".log"})
+    @EnabledOnOs(OS.LINUX)
+    void recoversFromFilesWhoseReadsFailWithEio(String namePart) throws IOException {
+        putLogAndBlob("logged");
+        cluster.stopNode(1);
+        for (Path file : listFiles(1, "records")) {
+            if (file.getFileName().toString().contains(namePart)) {
+                Files.delete(file);
+                // No process maps address 0, so reading this file from its start fails with EIO.
+                Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+            }
+        }
+
+        cluster.startNodeAndAwaitUp(1);
+
         cluster.stopNode(2);
         verifyObjects();
     }

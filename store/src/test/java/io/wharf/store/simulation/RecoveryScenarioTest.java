@@ -283,6 +283,28 @@ class RecoveryScenarioTest {
         assertMissedKeysAreReadable();
     }
 
+    @Test
+    void rejoinsWithoutFillingTheReserveOfAFullDisk() {
+        startCluster(3, 3, 1);
+        crashAndExcludeNode(0);
+        String lastKey = "log/%020d".formatted(19);
+        runOnStore(store ->
+                IntStream.range(0, 20).forEach(slot -> store.putObject("log/%020d".formatted(slot), CONTENT)));
+        SimulatedDisk disk = nodes.get(0).getDisk();
+        disk.setFull(true);
+
+        faults.startNode(0);
+        advanceTime(Duration.ofSeconds(10));
+        nodes.get(1).crashNode();
+
+        runOnStore(store -> assertThat(store.getObject(lastKey)).isPresent());
+        assertThat(disk.listRowKinds()).as("only the map has content").containsOnlyOnce("C");
+        assertThat(nodes.get(0).isUp()).isFalse();
+        disk.setFull(false);
+        awaitCondition(nodes.get(0)::isUp);
+        assertThat(disk.listRowKinds()).contains("C".repeat(21));
+    }
+
     /** Node 0 is full, and the last snapshot of node 2 lacks the keys. */
     private void missKeysOnFullNode(int witnessCount) {
         startCluster(3, 3, witnessCount);
