@@ -22,7 +22,7 @@ class StoreSimulationTest {
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
             PlantedBug.NO_FENCE,
-            422L,
+            512L,
             PlantedBug.NO_EXCLUSION_CHECK,
             589L,
             PlantedBug.NO_FINAL_COPY,
