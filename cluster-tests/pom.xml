@@ -23,6 +23,13 @@
     </dependency>
     <dependency>
       <groupId>io.wharf</groupId>
+      <artifactId>wharf-pgwire</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
       <artifactId>wharf-store</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -5,6 +5,7 @@ import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.ChangeCheck;
@@ -77,7 +78,7 @@ final class Committer {
                     workspace = catchUpLocally(workspace, rebaser, false);
                     continue;
                 }
-                OwnerResponse response = submitChanges(changes);
+                OwnerResponse response = Cancellation.runUncancellably(() -> submitChanges(changes));
                 if (response.getStatus() == Status.OK) {
                     return response.getVersion();
                 }
@@ -103,7 +104,7 @@ final class Committer {
 
     long commitMaintenance(TransactionChanges changes) {
         announcer.announceFiles(changes);
-        OwnerResponse response = submitChanges(changes);
+        OwnerResponse response = Cancellation.runUncancellably(() -> submitChanges(changes));
         if (response.getStatus() != Status.OK) {
             throw createConflict(response);
         }
@@ -126,6 +127,7 @@ final class Committer {
             boolean isAnnounced;
             boolean isStale;
             do {
+                Cancellation.checkWait();
                 isAnnounced = announcer.awaitAnnouncement(Duration.ofNanos(nextCheckNanos - System.nanoTime()));
                 nextCheckNanos = System.nanoTime() + CATCH_UP_INTERVAL.toNanos();
                 DatabaseState head = replica.getHead().state();

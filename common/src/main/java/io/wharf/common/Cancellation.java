@@ -47,6 +47,18 @@ public final class Cancellation {
         return CURRENT.isBound() ? CURRENT.get() : null;
     }
 
+    /** Runs {@code work}, whose waits no enclosing {@link #runWithCancellableWaits} ends. */
+    public static <T> T runUncancellably(Supplier<T> work) {
+        return CURRENT.isBound() ? new Cancellation().runWithCancellableWaits(work) : work.get();
+    }
+
+    /** Throws if the enclosing {@link #runWithCancellableWaits} is cancelled. A wait that polls calls it. */
+    public static void checkWait() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().throwIfCancelled();
+        }
+    }
+
     /** Waits for {@code future}, which must be safe to abandon, unless the enclosing {@link #runWithCancellableWaits} is cancelled first. */
     public static <T> T awaitCancellably(CompletableFuture<T> future) {
         if (!CURRENT.isBound()) {

@@ -15,10 +15,12 @@ public enum HeapBudget {
     JOIN_WINDOWS(12),
     /** Uncommitted small writes, RETURNING rows and held cursors. */
     SMALL_WRITES(8),
-    /** Named prepared statements and portals. */
+    /** Named prepared statements, portals and cursors. */
     PREPARED_STATEMENTS(8),
     /** Rows that queries have produced and clients have not read. */
     UNREAD_RESULTS(6),
+    /** The enlarged buffers that connections keep between requests. */
+    CONNECTION_BUFFERS(3),
     /** Pages, footers and parts of key indexes of files that are not on the local disk. */
     RANGE_CACHE(3),
     /** Pages that are being fetched and decoded. */

@@ -77,6 +77,15 @@ class LargeTransactionTest extends EngineTestBase {
     }
 
     @Test
+    void conflictIsRefusalIfBudgetHadNoRoomForCatchUp() {
+        remote.execute("BEGIN; CREATE TABLE notes (body text); UPDATE accounts SET balance = balance + 1;"
+                + (INSERT.formatted("notes", 3000) + ";").repeat(9));
+        local.execute("UPDATE accounts SET balance = 0");
+        assertThat(remote.expectError("COMMIT", "53000").getHint()).contains("retry_after_ms=");
+        assertThat(readAccounts()).containsExactly("1|0", "2|0");
+    }
+
+    @Test
     void idleCopyReleasesItsBulkPermit() {
         TestSession other = openSession(0);
         local.copyRows("accounts", streamAccounts(10, 60, 10_000, () -> {

@@ -7,6 +7,7 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.table.DatabaseState;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +35,24 @@ class OlderSnapshotTest extends EngineTestBase {
             return firstState.refersTo(null);
         });
         local.execute("UPDATE accounts SET balance = balance + 10");
+        job.execute("COMMIT");
+        assertThat(readAccounts()).containsExactly("1|111", "2|211");
+    }
+
+    /** Before the first write, a snapshot is unpinned at the next statement, so a catch-up must not be able to read it. */
+    @Test
+    void releasesUnpinnedSnapshotOfLeadingQuery() {
+        local.execute("CREATE TABLE events (id int, payload text)");
+        TestSession job = openSession(0);
+        job.execute(
+                "SET read_consistency = strong; SET enable_local_executor = off; BEGIN ISOLATION LEVEL READ COMMITTED");
+        WeakReference<DatabaseState> firstState = runBesideIngest(job, "SELECT max(id) FROM events");
+        job.execute("UPDATE accounts SET balance = balance + 1");
+        await().atMost(Duration.ofSeconds(30)).until(() -> {
+            System.gc();
+            return firstState.refersTo(null);
+        });
+        local.execute("DELETE FROM events WHERE id = 7; UPDATE accounts SET balance = balance + 10");
         job.execute("COMMIT");
         assertThat(readAccounts()).containsExactly("1|111", "2|211");
     }

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsTest extends EngineTestBase {
     @ParameterizedTest
@@ -54,6 +55,19 @@ class SettingsTest extends EngineTestBase {
         assertThat(local.reportedSettings).containsEntry("application_name", "a");
         local.expectError("SET application_name = 'd'; SELECT 1 / 0", "22012");
         assertThat(local.reportedSettings).containsEntry("application_name", "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET a.b = 1; RESET ALL",
+                "SET a.b = 1; DISCARD ALL",
+                "BEGIN; SET LOCAL a.b = 1; COMMIT",
+                "BEGIN; SET a.b = 1; ROLLBACK"
+            })
+    void customParameterStaysDefined(String sql) {
+        local.execute(sql);
+        assertThat(local.queryValue("SELECT current_setting('a.b')")).isEmpty();
     }
 
     @Test

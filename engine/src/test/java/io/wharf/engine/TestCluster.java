@@ -58,6 +58,9 @@ final class TestCluster implements AutoCloseable {
     /** Each upload of a data file waits for this future. */
     volatile CompletableFuture<Void> uploadRelease = CompletableFuture.completedFuture(null);
 
+    /** Each read of a whole object waits for this future. */
+    volatile CompletableFuture<Void> readRelease = CompletableFuture.completedFuture(null);
+
     /** These receive the key of each put. */
     volatile Consumer<String> beforePut = _ -> {};
 
@@ -70,6 +73,9 @@ final class TestCluster implements AutoCloseable {
         public Object invoke(Object proxy, Method method, Object[] arguments) throws ReflectiveOperationException {
             if (!storageAvailable) {
                 throw new StoreUnavailableException("injected outage", null);
+            }
+            if (method.getName().equals("getObject")) {
+                readRelease.join();
             }
             if (!method.getName().startsWith("put")) {
                 return method.invoke(delegate, arguments);

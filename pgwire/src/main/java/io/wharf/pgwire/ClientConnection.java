@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection implements SessionClient {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int UNACCOUNTED_BUFFER_BYTES = 4096;
 
     private final RequestAdmission admission = new RequestAdmission(SessionThread.getCurrent());
     private final Transport transport;
@@ -29,6 +30,7 @@ final class ClientConnection implements SessionClient {
     private final SqlService service;
     private final ConnectionRegistry registry;
     private final int secretKey = RANDOM.nextInt();
+    private long accountedBufferBytes;
     private volatile @Nullable QueryHandler handler;
     private volatile @Nullable WharfException terminationReason;
 
@@ -53,6 +55,7 @@ final class ClientConnection implements SessionClient {
             reportFatalError(createClientError(exception));
         } finally {
             reader.releaseMessage();
+            registry.getBufferAccount().addBytes(-accountedBufferBytes);
             registry.removeConnection(processId);
         }
     }
@@ -119,12 +122,32 @@ final class ClientConnection implements SessionClient {
 
     private CopyProtocol createCopyProtocol(List<ResultColumn> columns, CopyOptions options) {
         return new CopyProtocol(
-                reader, writer, columns, options, getHandler().getSession().getTimeZone());
+                reader,
+                writer,
+                new MessageMemory(registry.getMessageAccount()),
+                columns,
+                options,
+                getHandler().getSession().getTimeZone());
     }
 
     @Override
     public void deallocateStatement(@Nullable String name) {
         getHandler().deallocateStatement(name);
+    }
+
+    @Override
+    public SqlSession.@Nullable PreparedStatement findStatement(String name) {
+        return getHandler().findStatement(name);
+    }
+
+    @Override
+    public @Nullable NamedPortal findPortal(String name) {
+        return getHandler().findPortal(name);
+    }
+
+    @Override
+    public void closePortal(@Nullable String name) {
+        getHandler().closeNamedPortal(name);
     }
 
     private QueryHandler getHandler() {
@@ -138,7 +161,7 @@ final class ClientConnection implements SessionClient {
         registry.acquireSessionPermit();
         try (SqlSession session =
                         service.openSession(login.userName(), login.databaseName(), processId, login.settings(), this);
-                QueryHandler sessionHandler = new QueryHandler(session, reader, writer)) {
+                QueryHandler sessionHandler = new QueryHandler(session, reader, writer, registry.getMessageAccount())) {
             handler = sessionHandler;
             OutputBuffer keyData = writer.beginMessage('K');
             keyData.writeInt(processId);
@@ -175,8 +198,22 @@ final class ClientConnection implements SessionClient {
             if (endsRequest) {
                 writer.writeReadyForQuery(sessionHandler.getSession().getTransactionStatus());
                 sessionHandler.getSession().acknowledgeCommit();
+                limitIdleBuffers();
             }
         }
+    }
+
+    /** Keeps enlarged buffers for the next request only while the node's budget for them has room. */
+    private void limitIdleBuffers() {
+        long sizeBytes = Math.max(0, reader.getRetainedCapacity() + writer.getCapacity() - UNACCOUNTED_BUFFER_BYTES);
+        if (sizeBytes != accountedBufferBytes
+                && !registry.getBufferAccount().tryAcquireBytes(sizeBytes - accountedBufferBytes)) {
+            reader.shrinkBuffer();
+            writer.shrinkBuffer();
+            registry.getBufferAccount().addBytes(-accountedBufferBytes);
+            sizeBytes = 0;
+        }
+        accountedBufferBytes = sizeBytes;
     }
 
     /** Returns the type of the next message. An {@code idleTimeoutMillis} of 0 waits without limit. */
@@ -194,6 +231,7 @@ final class ClientConnection implements SessionClient {
     private boolean handleMessage(char type, QueryHandler sessionHandler) {
         try {
             admission.admitMessage(type, reader);
+            sessionHandler.getSession().addQueueDelay(admission.takeQueueDelayNanos());
             sessionHandler.handleMessage(type);
             return true;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {

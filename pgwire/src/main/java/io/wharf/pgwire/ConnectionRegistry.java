@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import io.wharf.common.HeapBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.admission.HeapAccount;
@@ -18,11 +19,17 @@ final class ConnectionRegistry {
     private final ProtocolOptions options;
     private final Semaphore sessionPermits;
     private final HeapAccount messageAccount;
+    private final HeapAccount bufferAccount =
+            new HeapAccount("buffers of idle connections", HeapBudget.CONNECTION_BUFFERS.getSizeBytes());
 
     ConnectionRegistry(ProtocolOptions options) {
         this.options = options;
         this.sessionPermits = new Semaphore(options.maxConnectionCount());
         this.messageAccount = new HeapAccount("large messages and unnamed statements", options.maxMessageHeapBytes());
+    }
+
+    HeapAccount getBufferAccount() {
+        return bufferAccount;
     }
 
     HeapAccount getMessageAccount() {

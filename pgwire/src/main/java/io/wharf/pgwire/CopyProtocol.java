@@ -7,6 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.pgwire.copy.CopyDecoder;
 import io.wharf.pgwire.copy.CopyEncoder;
+import io.wharf.pgwire.copy.CopySource;
 import io.wharf.sql.command.CopyOptions;
 import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
@@ -14,11 +15,17 @@ import java.util.List;
 
 /** Exchanges the messages of one COPY. */
 record CopyProtocol(
-        MessageReader reader, MessageWriter writer, List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
+        MessageReader reader,
+        MessageWriter writer,
+        MessageMemory inputMemory,
+        List<ResultColumn> columns,
+        CopyOptions options,
+        ZoneId timeZone)
+        implements CopySource {
     RowStream receiveRows(String tableName) {
         writeCopyResponse('G');
         writer.flushMessages();
-        return new CopyDecoder(this::readChunk, tableName, columns, options, timeZone);
+        return new CopyDecoder(this, tableName, columns, options, timeZone);
     }
 
     long sendRows(RowStream rows) {
@@ -63,12 +70,24 @@ record CopyProtocol(
         writer.endMessage();
     }
 
-    private boolean readChunk(OutputBuffer target) {
+    @Override
+    public void reserveInput(long length, boolean isAdmitted) {
+        inputMemory.reserveCopyInput(length, isAdmitted);
+    }
+
+    @Override
+    public void releaseInput() {
+        inputMemory.detachReservation().close();
+    }
+
+    @Override
+    public boolean readChunk(OutputBuffer target) {
         char type = reader.readCancellableMessage();
         switch (type) {
             case 'd' -> {
                 int length = reader.getRemainingLength();
                 target.writeBytes(reader.getBuffer(), reader.skipBytes(length), length);
+                reader.releaseMessage();
             }
             // A client of the extended protocol sends Sync before it knows that the statement is a COPY.
             case 'c', 'S', 'H' -> {}

@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import com.google.common.math.LongMath;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.admission.HeapAccount;
@@ -9,8 +10,10 @@ import java.util.stream.IntStream;
 
 /** The heap that one connection has reserved for its current message, and for what is parsed from it. */
 final class MessageMemory {
-    /** Shorter messages are never refused, so that a client can always end its transaction. */
-    static final int MAX_UNACCOUNTED_LENGTH = MessageReader.MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+    /** Shorter statements are never refused, so that a client can always end its transaction. */
+    static final int MAX_UNACCOUNTED_SQL_LENGTH = 512;
+
+    private static final int MAX_UNACCOUNTED_LENGTH = MessageReader.MAX_UNAUTHENTICATED_MESSAGE_BYTES;
     /** The buffer, the decoded text, and a value that is parsed from it. */
     private static final long BYTES_PER_MESSAGE_BYTE = 4;
     /** The token, and its nodes in the syntax tree and the plan. */
@@ -37,6 +40,25 @@ final class MessageMemory {
     void reserveSyntaxTree(String sql) {
         if (sql.length() > MAX_UNACCOUNTED_LENGTH) {
             reserveBytes(BYTES_PER_TOKEN * estimateTokenCount(sql));
+        } else if (sql.length() > MAX_UNACCOUNTED_SQL_LENGTH) {
+            reservePriorityBytes(BYTES_PER_TOKEN * estimateTokenCount(sql));
+        }
+    }
+
+    /**
+     * Grows the reservation to what a COPY needs for {@code length} bytes of buffered input.
+     *
+     * @param isAdmitted whether the COPY has a bulk permit
+     */
+    void reserveCopyInput(long length, boolean isAdmitted) {
+        long missingBytes = BYTES_PER_MESSAGE_BYTE * length - reservedBytes;
+        if (length <= MAX_UNACCOUNTED_LENGTH || missingBytes <= 0) {
+            return;
+        }
+        if (isAdmitted) {
+            reservePriorityBytes(missingBytes);
+        } else {
+            reserveBytes(missingBytes);
         }
     }
 
@@ -78,7 +100,16 @@ final class MessageMemory {
         return tokenCount;
     }
 
+    /** Exceeds the limit by up to a quarter, so that large messages do not displace ordinary work. */
+    private void reservePriorityBytes(long sizeBytes) {
+        reserveBytes(sizeBytes, LongMath.saturatedAdd(account.getLimitBytes(), account.getLimitBytes() / 4));
+    }
+
     private void reserveBytes(long sizeBytes) {
+        reserveBytes(sizeBytes, account.getLimitBytes());
+    }
+
+    private void reserveBytes(long sizeBytes, long maxUsedBytes) {
         if (reservedBytes + sizeBytes > account.getLimitBytes()) {
             throw new WharfException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -86,7 +117,9 @@ final class MessageMemory {
                                     .formatted(reservedBytes + sizeBytes, account.getLimitBytes()))
                     .withHint("Split the statement, use COPY, or increase heap_mb.");
         }
-        account.acquireBytes(sizeBytes);
+        if (!account.tryAcquireBytes(sizeBytes, maxUsedBytes)) {
+            throw account.createRefusal();
+        }
         reservedBytes += sizeBytes;
     }
 }

@@ -97,6 +97,17 @@ final class MessageReader {
         return hasBufferedInput() && buffer[messageEnd] == type;
     }
 
+    /** Returns the size of the buffer while it waits for the next message. */
+    int getRetainedCapacity() {
+        return Math.min(buffer.length, RETAINED_CAPACITY);
+    }
+
+    /** Leaves the current message, and keeps only the input after it. */
+    void shrinkBuffer() {
+        position = messageEnd;
+        moveUnreadBytes(new byte[Math.max(INITIAL_CAPACITY, limit - position)]);
+    }
+
     boolean hasBufferedInput() {
         return limit > messageEnd;
     }

@@ -86,8 +86,17 @@ final class MessageWriter {
             finishedSize = 0;
         }
         if (buffer.getBytes().length > RETAINED_CAPACITY) {
-            buffer = new OutputBuffer(INITIAL_CAPACITY);
+            shrinkBuffer();
         }
+    }
+
+    int getCapacity() {
+        return buffer.getBytes().length;
+    }
+
+    /** Call it after a flush. */
+    void shrinkBuffer() {
+        buffer = new OutputBuffer(INITIAL_CAPACITY);
     }
 
     /** Writes a message whose body is the NUL-terminated {@code strings}. */

@@ -4,17 +4,55 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.PreparedStatement;
 import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values, and the position in its result. */
-final class Portal implements AutoCloseable {
+final class Portal implements SessionClient.NamedPortal, AutoCloseable {
     private static final RowBatch EMPTY_BATCH = new RowBatch(List.of(), 0);
+
+    /** The rows of one SQL FETCH. The portal's next use skips those that are unread. */
+    private final class Fetch implements RowStream {
+        private long remainingCount;
+        private boolean skipped;
+
+        Fetch(long rowCount) {
+            this.remainingCount = rowCount;
+        }
+
+        @Override
+        public @Nullable RowBatch readBatch() {
+            if (skipped) {
+                throw new WharfException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the portal has advanced past the rows of this FETCH");
+            }
+            if (remainingCount == 0 || !hasNextRow()) {
+                return null;
+            }
+            int rowCount = (int) Math.min(remainingCount, batch.rowCount() - nextRowIndex);
+            remainingCount -= rowCount;
+            nextRowIndex += rowCount;
+            return batch.gather(
+                    IntStream.range(nextRowIndex - rowCount, nextRowIndex).toArray(), rowCount);
+        }
+
+        void skipRemainingRows() {
+            long unreadCount = remainingCount;
+            for (; remainingCount > 0 && hasNextRow(); remainingCount--) {
+                nextRowIndex++;
+            }
+            skipped |= remainingCount < unreadCount;
+        }
+    }
 
     private final @Nullable PreparedStatement statement;
     private final List<@Nullable Object> parameters;
@@ -27,6 +65,7 @@ final class Portal implements AutoCloseable {
     private boolean deferred;
     private @Nullable WharfException startError;
     private @Nullable StatementResult earlyResult;
+    private @Nullable Fetch lastFetch;
 
     /** {@code statement} is null for an empty query. */
     Portal(@Nullable PreparedStatement statement, List<@Nullable Object> parameters, FormatCodes resultFormats) {
@@ -74,15 +113,44 @@ final class Portal implements AutoCloseable {
         }
     }
 
+    @Override
+    public @Nullable List<ResultColumn> findQueryColumns() {
+        return statement != null && statement.isQuery() ? statement.getResultColumns() : null;
+    }
+
+    /** A bound query has started before any later statement runs. */
+    @Override
+    public RowStream fetchRows(long maxRowCount) {
+        if (!isQuery()) {
+            throw WharfException.createUnsupported("FETCH or MOVE on the portal of a statement that is not a query");
+        }
+        prepareRead();
+        lastFetch = new Fetch(maxRowCount);
+        return lastFetch;
+    }
+
+    private void prepareRead() {
+        if (startError != null) {
+            throw startError;
+        }
+        if (lastFetch != null) {
+            lastFetch.skipRemainingRows();
+        }
+    }
+
     void markDeferred() {
         deferred = true;
     }
 
     /** Writes all of {@code batchResult}, which a batch has produced for this portal. */
     void writeResult(StatementResult batchResult, ZoneId timeZone, MessageWriter writer) {
-        result = batchResult;
-        rows = batchResult.getRows();
-        writeRows(batchResult, Long.MAX_VALUE, timeZone, writer);
+        writeResult(batchResult, Long.MAX_VALUE, timeZone, writer);
+    }
+
+    void writeResult(StatementResult newResult, long maxRowCount, ZoneId timeZone, MessageWriter writer) {
+        result = newResult;
+        rows = newResult.getRows();
+        writeRows(newResult, maxRowCount, timeZone, writer);
     }
 
     void writeDescription(MessageWriter writer) {
@@ -95,9 +163,7 @@ final class Portal implements AutoCloseable {
             writer.writeMessage('I');
             return;
         }
-        if (startError != null) {
-            throw startError;
-        }
+        prepareRead();
         // The commit of a write ends the effect of SET LOCAL.
         ZoneId timeZone = session.getTimeZone();
         if (result == null) {

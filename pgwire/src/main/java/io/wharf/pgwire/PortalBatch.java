@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.StatementResult;
 import java.util.ArrayList;
@@ -15,16 +16,25 @@ final class PortalBatch {
     /** Bounds the parameter values and the responses that wait. */
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
+    /** The heap for each byte of the messages: their boxed values, portals and responses. */
+    private static final int BYTES_PER_MESSAGE_BYTE = 8;
+
+    /** A batch reserves heap in such steps, after the first. It ends early if there is none. */
+    private static final int RESERVATION_BYTES = 64 << 10;
+
     /** {@code responseIndex} is the number of deferred responses that precede the portal's result. */
     private record Entry(Portal portal, SqlSession.Execution execution, int responseIndex) {}
 
     private final SqlSession session;
     private final MessageWriter writer;
+    private final HeapAccount account;
     private List<Entry> entries = new ArrayList<>();
     private List<Runnable> responses = new ArrayList<>();
     private long messageBytes;
+    private long reservedBytes;
 
-    PortalBatch(SqlSession session, MessageWriter writer) {
+    PortalBatch(SqlSession session, MessageWriter writer, HeapAccount account) {
+        this.account = account;
         this.session = session;
         this.writer = writer;
     }
@@ -53,8 +63,25 @@ final class PortalBatch {
     /** Accounts for a received message of {@code sizeBytes}. */
     void countMessage(int sizeBytes) {
         messageBytes += sizeBytes;
-        if (messageBytes > MAX_MESSAGE_BYTES) {
+        if (messageBytes > MAX_MESSAGE_BYTES || (hasPortals() && !tryReserveHeap())) {
             executePortals(false);
+        }
+    }
+
+    private boolean tryReserveHeap() {
+        while (messageBytes * BYTES_PER_MESSAGE_BYTE > reservedBytes + RESERVATION_BYTES) {
+            if (!account.tryAcquireBytes(RESERVATION_BYTES)) {
+                return false;
+            }
+            reservedBytes += RESERVATION_BYTES;
+        }
+        return true;
+    }
+
+    void releaseHeap() {
+        if (reservedBytes > 0) {
+            account.addBytes(-reservedBytes);
+            reservedBytes = 0;
         }
     }
 
@@ -73,6 +100,14 @@ final class PortalBatch {
         if (entries.isEmpty()) {
             return;
         }
+        try {
+            executeEntries(endsImplicitTransaction);
+        } finally {
+            releaseHeap();
+        }
+    }
+
+    private void executeEntries(boolean endsImplicitTransaction) {
         List<Entry> batch = entries;
         List<Runnable> batchResponses = responses;
         entries = new ArrayList<>();

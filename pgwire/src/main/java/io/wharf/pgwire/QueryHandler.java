@@ -6,6 +6,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.TextFormat;
+import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.api.NamedObjects;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.ParsedStatement;
@@ -52,11 +53,11 @@ final class QueryHandler implements AutoCloseable {
     /** The bound queries that have had no Execute. They must not see the effect of a later statement. */
     private final Set<Portal> unstartedQueries = new LinkedHashSet<>();
 
-    QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer) {
+    QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer, HeapAccount messageAccount) {
         this.session = session;
         this.reader = reader;
         this.writer = writer;
-        this.batch = new PortalBatch(session, writer);
+        this.batch = new PortalBatch(session, writer, messageAccount);
     }
 
     SqlSession getSession() {
@@ -132,7 +133,7 @@ final class QueryHandler implements AutoCloseable {
         reader.expectEnd();
         if (name.isEmpty()) {
             removeStatement(UNNAMED);
-        } else if (statements.findObject(name) != null) {
+        } else if (statements.findObject(name) != null || session.findStatement(name) != null) {
             throw new WharfException(
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
@@ -152,7 +153,7 @@ final class QueryHandler implements AutoCloseable {
                 () -> name.isEmpty()
                         ? reader.retainMessage()
                         : session.retainStatement(statement, (long) name.length() + sql.length()));
-        if (name.isEmpty() && statement != null && sql.length() > MessageMemory.MAX_UNACCOUNTED_LENGTH) {
+        if (name.isEmpty() && statement != null && sql.length() > MessageMemory.MAX_UNACCOUNTED_SQL_LENGTH) {
             retainText(new StatementText(sql, statement.getParameterTypes(), statement.getResultColumns()));
         }
         batch.writeResponse(() -> writer.writeMessage('1'));
@@ -200,7 +201,7 @@ final class QueryHandler implements AutoCloseable {
         reader.expectEnd();
         if (portalName.isEmpty()) {
             portals.removeObject(UNNAMED);
-        } else if (portals.findObject(portalName) != null) {
+        } else if (portals.findObject(portalName) != null || isCursor(portalName)) {
             throw new WharfException(SqlState.DUPLICATE_CURSOR, "portal \"" + portalName + "\" already exists");
         }
         Portal portal = new Portal(statement, parameters, resultFormats);
@@ -236,9 +237,14 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private void handleExecute() {
-        Portal portal = getPortal(reader.readString());
+        String name = reader.readString();
         int maxRowCount = reader.readInt();
         reader.expectEnd();
+        if (isCursor(name)) {
+            executeCursor(name, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
+            return;
+        }
+        Portal portal = getPortal(name);
         unstartedQueries.remove(portal);
         startQueries();
         if (!batch.tryAddPortal(portal, maxRowCount)) {
@@ -250,11 +256,28 @@ final class QueryHandler implements AutoCloseable {
         }
     }
 
+    private boolean isCursor(String name) {
+        return !name.isEmpty() && session.findCursorColumns(name) != null;
+    }
+
+    private void executeCursor(String name, long maxRowCount) {
+        batch.executePortals(false);
+        try (Portal portal = new Portal(null, List.of(), FormatCodes.ALL_TEXT)) {
+            portal.writeResult(session.fetchCursor(name, maxRowCount), maxRowCount, session.getTimeZone(), writer);
+        }
+    }
+
     private void handleClose() {
-        if (readTargetsPortal()) {
-            portals.removeObject(reader.readString());
+        boolean targetsPortal = readTargetsPortal();
+        String name = reader.readString();
+        if (targetsPortal && isCursor(name)) {
+            session.closeCursor(name);
+        } else if (targetsPortal) {
+            portals.removeObject(name);
+        } else if (session.findStatement(name) != null) {
+            session.closeStatement(name);
         } else {
-            removeStatement(reader.readString());
+            removeStatement(name);
         }
         writer.writeMessage('3');
     }
@@ -287,6 +310,20 @@ final class QueryHandler implements AutoCloseable {
         session.failTransaction();
     }
 
+    @Nullable
+    PreparedStatement findStatement(String name) {
+        return statements.findObject(name) == null ? null : getStatement(name);
+    }
+
+    @Nullable
+    Portal findPortal(String name) {
+        return portals.findObject(name);
+    }
+
+    void closeNamedPortal(@Nullable String name) {
+        portals.removeObjects(portalName -> name == null ? !portalName.equals(UNNAMED) : portalName.equals(name));
+    }
+
     void deallocateStatement(@Nullable String name) {
         if (name == null) {
             statements.removeObjects(statementName -> !statementName.equals(UNNAMED));
@@ -299,6 +336,7 @@ final class QueryHandler implements AutoCloseable {
     public void close() {
         statements.removeObjects(_ -> true);
         statementTexts.removeObjects(_ -> true);
+        batch.releaseHeap();
         closePortals();
     }
 
@@ -400,6 +438,10 @@ final class QueryHandler implements AutoCloseable {
         StatementText text = statementTexts.findObject(name);
         if (text != null && statements.findObject(name) == null) {
             restoreUnnamedPlan(text);
+        }
+        PreparedStatement sqlStatement = session.findStatement(name);
+        if (sqlStatement != null) {
+            return sqlStatement;
         }
         return Optional.ofNullable(statements.findObject(name))
                 .orElseThrow(() -> createUnknownStatementError(name))

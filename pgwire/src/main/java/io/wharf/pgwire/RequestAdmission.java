@@ -20,6 +20,7 @@ final class RequestAdmission {
 
     private final SessionThread thread;
     private long transactionStartNanos;
+    private long queueDelayNanos;
     private boolean startsTransaction;
     private boolean refusesTransaction;
     private boolean hasStarted;
@@ -56,6 +57,7 @@ final class RequestAdmission {
             startsTransaction = false;
             hasStarted = false;
             refusesTransaction = !thread.tryAdmitRequest();
+            queueDelayNanos = thread.getDelayNanos();
             transactionStartNanos = System.nanoTime();
         }
         // An earlier Execute may still be deferred, and its response must come first.
@@ -66,6 +68,13 @@ final class RequestAdmission {
                 && (type == 'P' || type == 'B' || type == 'Q')) {
             throw refuseTransaction();
         }
+    }
+
+    /** Returns, once, how long the transaction's first request has waited for a core. */
+    long takeQueueDelayNanos() {
+        long delayNanos = queueDelayNanos;
+        queueDelayNanos = 0;
+        return delayNanos;
     }
 
     /** Throws 53000 unless the statement with the text {@code sql} may run. */

@@ -141,6 +141,18 @@ class ProtocolServerTest {
     }
 
     @Test
+    void countsElementsOfArrayParameter() throws IOException {
+        restartServer(new ProtocolOptions(ADDRESS, 10, 10, LONG_TIMEOUT, LONG_TIMEOUT, null, 3 << 20));
+        byte[] array = RawClient.encodeText("{" + "1,".repeat(50_000) + "1}");
+        assertThat(openSession()
+                        .addMessage('P', "", "array", (short) 0)
+                        .addMessage('B', "", "", (short) 0, (short) 1, array.length, array, (short) 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("1", "E 54000", "Z I");
+    }
+
+    @Test
     void idleConnectionKeepsOnlyTextOfLongUnnamedStatement() throws IOException {
         restartServer(new ProtocolOptions(ADDRESS, 10, 10, LONG_TIMEOUT, LONG_TIMEOUT, null, 50 << 20));
         List<RawClient> pool = List.of(openSession(), openSession());

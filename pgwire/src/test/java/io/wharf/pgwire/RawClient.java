@@ -17,7 +17,7 @@ import java.util.Base64;
 import java.util.List;
 
 /** A client that sends arbitrary messages, and describes each response as its type and its most telling field. */
-final class RawClient implements AutoCloseable {
+public final class RawClient implements AutoCloseable {
     final Socket socket;
     final OutputBuffer pending = new OutputBuffer(0);
     /** The body of BackendKeyData. */
@@ -25,7 +25,7 @@ final class RawClient implements AutoCloseable {
 
     private final DataInputStream input;
 
-    RawClient(int port) throws IOException {
+    public RawClient(int port) throws IOException {
         socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(30_000);
         socket.setTcpNoDelay(true);
@@ -33,7 +33,7 @@ final class RawClient implements AutoCloseable {
     }
 
     /** Queues a message; type 0 omits the type byte. A String gets a NUL, and a Character is one byte. */
-    RawClient addMessage(int type, Object... fields) {
+    public RawClient addMessage(int type, Object... fields) {
         if (type != 0) {
             pending.writeByte(type);
         }
@@ -53,7 +53,7 @@ final class RawClient implements AutoCloseable {
     }
 
     /** Queues Parse and Bind of an unnamed statement without parameters. */
-    RawClient addPortal(String portalName, String sql) {
+    public RawClient addPortal(String portalName, String sql) {
         return addMessage('P', "", sql, (short) 0).addMessage('B', portalName, "", (short) 0, (short) 0, (short) 0);
     }
 
@@ -63,7 +63,7 @@ final class RawClient implements AutoCloseable {
     }
 
     /** Sends the queued messages, and reads until the server awaits input or has closed the connection. */
-    List<String> exchangeMessages() throws IOException {
+    public List<String> exchangeMessages() throws IOException {
         sendPending();
         List<String> responses = new ArrayList<>();
         do {
@@ -91,9 +91,14 @@ final class RawClient implements AutoCloseable {
         }
     }
 
-    /** Returns the responses to the last authentication message. */
     List<String> logIn(String userName, String password, String options) throws IOException {
-        addMessage(0, Startup.PROTOCOL_VERSION, "user", userName, "options", options, "")
+        return logIn(userName, "", password, options);
+    }
+
+    /** Returns the responses to the last authentication message. */
+    public List<String> logIn(String userName, String databaseName, String password, String options)
+            throws IOException {
+        addMessage(0, Startup.PROTOCOL_VERSION, "user", userName, "database", databaseName, "options", options, "")
                 .exchangeMessages();
         String clientFirst = "n=,r=nonce";
         String serverFirst = addMessage('p', "SCRAM-SHA-256", clientFirst.length() + 3, encodeText("n,," + clientFirst))

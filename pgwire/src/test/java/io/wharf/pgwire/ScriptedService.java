@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
 /**
- * A service with a tiny language: "count N" yields N rows, "echo" yields its integer parameter, "copy" reads COPY
+ * A service with a tiny language: "count N" yields N rows, "echo" yields its integer parameter, "array" has an int[] parameter, "copy" reads COPY
  * input, "begin" and "commit" change the status, "conflict" makes the commit fail, "fail" raises 22012, "write" runs out of memory after its commit, and anything else is a syntax error.
  */
 final class ScriptedService implements SqlService {
@@ -72,7 +72,11 @@ final class ScriptedService implements SqlService {
     private record Statement(String text) implements SqlSession.ParsedStatement, SqlSession.PreparedStatement {
         @Override
         public List<SqlType> getParameterTypes() {
-            return text.equals("echo") ? List.of(SqlType.INTEGER) : List.of();
+            return switch (text) {
+                case "echo" -> List.of(SqlType.INTEGER);
+                case "array" -> List.of(SqlType.findByOid(1007).orElseThrow());
+                default -> List.of();
+            };
         }
 
         @Override
@@ -135,7 +139,7 @@ final class ScriptedService implements SqlService {
         @Override
         public List<ParsedStatement> parseStatements(String commentedSql) {
             String sql = commentedSql.replaceFirst("--.*", "");
-            if (!sql.matches("((count \\d{1,7}|echo|copy|begin|commit|fail|write|conflict)(;|$))*+")) {
+            if (!sql.matches("((count \\d{1,7}|echo|array|copy|begin|commit|fail|write|conflict)(;|$))*+")) {
                 throw new WharfException(SqlState.SYNTAX_ERROR, "syntax error");
             }
             return Arrays.stream(sql.split(";", -1))
@@ -254,6 +258,25 @@ final class ScriptedService implements SqlService {
         public List<ResultColumn> findCursorColumns(String name) {
             return null;
         }
+
+        @Override
+        public StatementResult fetchCursor(String name, long maxRowCount) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void closeCursor(String name) {}
+
+        @Override
+        public PreparedStatement findStatement(String name) {
+            return null;
+        }
+
+        @Override
+        public void closeStatement(String name) {}
+
+        @Override
+        public void addQueueDelay(long delayNanos) {}
 
         @Override
         public long getIdleTimeoutMillis() {

@@ -3,6 +3,7 @@ package io.wharf.commit.node;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +72,17 @@ public final class SharedRefresh {
         }
     }
 
-    /** Waits for {@link #requestRefresh}. Throws 57P03 if storage gives no answer within {@code timeout}. */
+    /** Waits for {@link #requestRefresh}. Throws 57P03 if storage gives no answer within {@code timeout}. A statement's cancellation ends the wait. */
     public void awaitRefresh(Duration maxAge, Duration timeout) {
         try {
-            Uninterruptibles.getUninterruptibly(requestRefresh(maxAge), timeout);
+            CompletableFuture<@Nullable Void> run = requestRefresh(maxAge);
+            if (!run.isDone() && Cancellation.findCurrent() != null) {
+                var _ = Cancellation.awaitCancellably(
+                        run.handle((_, _) -> true).completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+                Uninterruptibles.getUninterruptibly(run, Duration.ZERO);
+            } else {
+                Uninterruptibles.getUninterruptibly(run, timeout);
+            }
         } catch (TimeoutException e) {
             throw new WharfException(
                     SqlState.CANNOT_CONNECT_NOW,

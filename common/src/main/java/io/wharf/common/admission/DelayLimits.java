@@ -10,7 +10,7 @@ import java.time.Duration;
  *     connection pool of that size is not refused
  * @param overloadDelay the queue delay that starts an overload if it persists
  * @param targetDelay the highest queue delay that is admitted during an overload
- * @param warmupDuration how long after its first load a queue refuses nothing, because code and caches are cold
+ * @param warmupDuration how long after its first load a queue admits longer delays, because code and caches are cold
  */
 public record DelayLimits(
         int guaranteedWaitingCount,

@@ -9,6 +9,11 @@ import java.time.Duration;
  */
 public final class OverloadDetector {
     private static final long ONSET_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long WARMUP_ONSET_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** The overload delay and the target delay during the warm-up. */
+    private static final long WARMUP_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
     private static final long RECOVERY_NANOS = Duration.ofSeconds(2).toNanos();
     /** A longer time between two samples is a pause, which is no evidence that the delay persisted. */
     private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
@@ -18,6 +23,7 @@ public final class OverloadDetector {
     private final DelayLimits limits;
     private int sampleCount;
     private long warmupStartNanos;
+    private boolean warmingUp;
     private boolean wasExcessive;
     private long lastSampleNanos;
     private long excessiveNanos;
@@ -37,18 +43,19 @@ public final class OverloadDetector {
             sampleCount = excessive ? WARMUP_START_SAMPLE_COUNT : sampleCount + 1;
             warmupStartNanos = nowNanos;
         }
+        warmingUp = Math.max(0, nowNanos - warmupStartNanos)
+                < limits.warmupDuration().toNanos();
+        excessive &= !warmingUp || delayNanos > WARMUP_DELAY_NANOS;
         excessiveNanos =
                 excessive && wasExcessive ? excessiveNanos + Math.min(nowNanos - lastSampleNanos, MAX_SAMPLE_NANOS) : 0;
         wasExcessive = excessive;
         lastSampleNanos = nowNanos;
         overloaded &= nowNanos - lastAboveTargetNanos < RECOVERY_NANOS;
-        if (!overloaded
-                && excessiveNanos >= ONSET_NANOS
-                && nowNanos - warmupStartNanos >= limits.warmupDuration().toNanos()) {
+        if (!overloaded && excessiveNanos >= (warmingUp ? WARMUP_ONSET_NANOS : ONSET_NANOS)) {
             overloaded = true;
             overloadStartNanos = nowNanos;
         }
-        if (delayNanos > limits.targetDelay().toNanos()) {
+        if (delayNanos > getTargetNanos()) {
             lastAboveTargetNanos = nowNanos;
         }
     }
@@ -59,9 +66,11 @@ public final class OverloadDetector {
      */
     public synchronized boolean tryAdmit(long nowNanos, long arrivalNanos, int waitingCount, long delayNanos) {
         addSample(nowNanos, waitingCount, delayNanos);
-        return !overloaded
-                || arrivalNanos - overloadStartNanos < 0
-                || delayNanos <= limits.targetDelay().toNanos();
+        return !overloaded || arrivalNanos - overloadStartNanos < 0 || delayNanos <= getTargetNanos();
+    }
+
+    private long getTargetNanos() {
+        return warmingUp ? WARMUP_DELAY_NANOS : limits.targetDelay().toNanos();
     }
 
     synchronized boolean isOverloaded() {

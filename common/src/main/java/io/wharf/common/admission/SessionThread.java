@@ -113,6 +113,11 @@ public final class SessionThread {
         awaitsRequest = !continues;
     }
 
+    /** Returns how long the current request has waited for a core before it started. */
+    public long getDelayNanos() {
+        return delayNanos;
+    }
+
     public WharfException createRefusal() {
         return scheduler.getLimits().createRefusal("a core");
     }

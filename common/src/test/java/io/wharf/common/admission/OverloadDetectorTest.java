@@ -17,6 +17,13 @@ class OverloadDetectorTest {
     }
 
     @Test
+    void refusesLongDelaysDuringAColdStart() {
+        assertThat(countRefusals(5000, 500, 2000)).isZero();
+        assertThat(countRefusals(5000, 500, 2000)).isEqualTo(3000);
+        assertThat(countRefusals(1000, 500, 700)).isZero();
+    }
+
+    @Test
     void admitsBurstsPausesBusyClientsAndSmallPools() {
         countRefusals(20_000, 0, 0);
         for (int burst = 0; burst < 3; burst++) {

@@ -4,7 +4,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.Database;
+import io.wharf.common.Cancellation;
 import io.wharf.store.StoreUnavailableException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
@@ -71,7 +73,13 @@ public final class PolicyCache implements PolicyStore {
         readCurrentPolicy();
     }
 
+    /** Another thread reads, so that the caller's statement can be cancelled meanwhile. */
     private AccessPolicy readPolicySince(long minRequestNanos) {
+        return Cancellation.awaitCancellably(
+                CompletableFuture.supplyAsync(() -> refreshCopy(minRequestNanos), Thread::startVirtualThread));
+    }
+
+    private AccessPolicy refreshCopy(long minRequestNanos) {
         readLock.lock();
         try {
             if (copy.requestNanos() - minRequestNanos < 0) {

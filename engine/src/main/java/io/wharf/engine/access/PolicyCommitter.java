@@ -7,6 +7,7 @@ import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaChange;
@@ -113,6 +114,7 @@ public final class PolicyCommitter {
             }
             resolvePending(pending, readOutcome(pending), CONTENDED_TIMEOUT);
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+            Cancellation.checkWait();
         }
     }
 

@@ -28,10 +28,23 @@ public final class HeapAccount {
 
     /** Adds {@code sizeBytes}, or throws 53000 if that exceeds the limit. */
     public void acquireBytes(long sizeBytes) {
-        if (usedBytes.addAndGet(sizeBytes) > limitBytes) {
-            addBytes(-sizeBytes);
+        if (!tryAcquireBytes(sizeBytes)) {
             throw createRefusal();
         }
+    }
+
+    /** Adds {@code sizeBytes} unless it is positive and exceeds the limit. */
+    public boolean tryAcquireBytes(long sizeBytes) {
+        return tryAcquireBytes(sizeBytes, limitBytes);
+    }
+
+    /** As {@link #tryAcquireBytes(long)}, for a caller whose priority gives it the limit {@code maxUsedBytes}. */
+    public boolean tryAcquireBytes(long sizeBytes, long maxUsedBytes) {
+        if (usedBytes.addAndGet(sizeBytes) > maxUsedBytes && sizeBytes > 0) {
+            addBytes(-sizeBytes);
+            return false;
+        }
+        return true;
     }
 
     /** Throws 53000 if the limit is reached. */
@@ -46,7 +59,7 @@ public final class HeapAccount {
         usedBytes.addAndGet(sizeBytes);
     }
 
-    private WharfException createRefusal() {
+    public WharfException createRefusal() {
         return WharfException.createOverloaded(
                 "%s exceed this node's limit of %d bytes".formatted(subject, limitBytes), RETRY_DELAY);
     }

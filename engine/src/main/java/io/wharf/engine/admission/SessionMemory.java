@@ -4,9 +4,11 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.WharfException;
+import io.wharf.data.ValueSizes;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the heap that the sessions of one node keep between requests. Thread-safe. */
@@ -26,17 +28,41 @@ public final class SessionMemory {
     private static final long BYTES_PER_CHARACTER = 24;
     private static final long BYTES_PER_HANDLE = 256;
 
+    /** A cursor may hold a small result, which no other limit counts. */
+    private static final long BYTES_PER_CURSOR = 32 << 10;
+
+    private final HeapAccount stateAccount =
+            new HeapAccount("savepoints and settings", Runtime.getRuntime().maxMemory() / 100 * 15);
+    private final HeapAccount logAccount = new HeapAccount(
+            "the statements of open transactions", Runtime.getRuntime().maxMemory() / 100 * 15);
     private final HeapAccount statementAccount;
     private final HeapAccount resultAccount;
     private final Multiset<SharedStatement> retainedStatements = ConcurrentHashMultiset.create();
 
     public SessionMemory(Limits limits) {
-        statementAccount = new HeapAccount("prepared statements and portals", limits.maxStatementBytes);
+        statementAccount = new HeapAccount("prepared statements, portals and cursors", limits.maxStatementBytes);
         resultAccount = new HeapAccount("unread results", limits.maxUnreadResultBytes);
     }
 
     public HeapAccount getResultAccount() {
         return resultAccount;
+    }
+
+    public HeapAccount getStateAccount() {
+        return stateAccount;
+    }
+
+    public HeapAccount getLogAccount() {
+        return logAccount;
+    }
+
+    /** Returns the heap for the syntax tree and the plan of {@code sql}. */
+    public static long estimatePlanBytes(String sql) {
+        return BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * sql.length();
+    }
+
+    public SqlSession.Retention retainCursor(StatementHandle statement, List<@Nullable Object> parameters) {
+        return retainStatement(statement, BYTES_PER_CURSOR + ValueSizes.estimateSizeBytes(parameters));
     }
 
     /** See {@link SqlSession#retainStatement}. A statement that several sessions share counts once. */
@@ -47,8 +73,7 @@ public final class SessionMemory {
             return () -> statementAccount.addBytes(-ownBytes);
         }
         SharedStatement shared = handle.getSharedStatement();
-        long sharedBytes =
-                BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * shared.getText().length();
+        long sharedBytes = estimatePlanBytes(shared.getText());
         SqlSession.Retention retention = () ->
                 statementAccount.addBytes(-ownBytes - (retainedStatements.remove(shared, 1) == 1 ? sharedBytes : 0));
         if (retainedStatements.add(shared, 1) == 0) {

@@ -9,6 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that a session makes to its client, on the thread that called the session. */
 public interface SessionClient {
+    /** A portal that a Bind message has created. SQL statements use it like a cursor. */
+    interface NamedPortal {
+        /** Returns null unless the portal's statement is a query. */
+        @Nullable
+        List<ResultColumn> findQueryColumns();
+
+        /** Returns the next {@code maxRowCount} rows. */
+        RowStream fetchRows(long maxRowCount);
+    }
+
     /** Throws 53000 if the node is too busy for the statement with the text {@code sql}, which reads or writes. */
     default void admitStatement(String sql) {}
 
@@ -23,6 +33,18 @@ public interface SessionClient {
 
     /** Runs COPY TO STDOUT and returns the row count. */
     long sendCopy(List<ResultColumn> columns, CopyOptions options, RowStream rows);
+
+    /** Returns the statement that a Parse message has created as {@code name}, or null if there is none. */
+    default SqlSession.@Nullable PreparedStatement findStatement(String name) {
+        return null;
+    }
+
+    default @Nullable NamedPortal findPortal(String name) {
+        return null;
+    }
+
+    /** Closes the named portal, or all of them if {@code name} is null. */
+    default void closePortal(@Nullable String name) {}
 
     /** Forgets the named prepared statement, or all of them if {@code name} is null. */
     void deallocateStatement(@Nullable String name);

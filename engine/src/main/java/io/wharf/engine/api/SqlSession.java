@@ -114,6 +114,22 @@ public interface SqlSession extends AutoCloseable {
     @Nullable
     List<ResultColumn> findCursorColumns(String name);
 
+    /** Returns the next {@code maxRowCount} rows of a cursor that {@link #findCursorColumns} finds. */
+    StatementResult fetchCursor(String name, long maxRowCount);
+
+    /** Closes a cursor that {@link #findCursorColumns} finds. */
+    void closeCursor(String name);
+
+    /** Returns the statement that PREPARE created as {@code name}, or null if there is none. */
+    @Nullable
+    PreparedStatement findStatement(String name);
+
+    /** Deallocates a statement that {@link #findStatement} finds. */
+    void closeStatement(String name);
+
+    /** Counts the time for which a request has waited for a core toward the timeout of its first statement. */
+    void addQueueDelay(long delayNanos);
+
     /** Returns how long the client may now stay idle before it is disconnected; 0 if there is no limit. */
     long getIdleTimeoutMillis();
 

@@ -1,9 +1,9 @@
 package io.wharf.engine.session;
 
+import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import java.util.Arrays;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,10 +29,14 @@ final class ActiveStatement {
     private volatile @Nullable StatementRun run;
 
     private volatile @Nullable StatementRun resumedRun;
+
+    /** Present during work that has no run. */
+    private volatile @Nullable Cancellation phaseCancellation;
+
     private volatile long idleStartNanos = System.nanoTime();
     private @Nullable ScheduledFuture<?> timeout;
 
-    /** The part of the next statement's timeout that parsing and binding have used. */
+    /** The part of the next statement's timeout that the wait for a core, parsing and binding have used. */
     private long preparationNanos;
 
     ActiveStatement(ScheduledExecutorService timer) {
@@ -51,19 +55,21 @@ final class ActiveStatement {
     }
 
     private void startTimeout(StatementRun newRun) {
-        long timeoutMillis = newRun.getCurrentTimeoutMillis();
-        if (timeoutMillis > 0) {
-            timeout = timer.schedule(
-                    () -> cancelRun(newRun, "statement timeout"),
-                    TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - preparationNanos,
-                    TimeUnit.NANOSECONDS);
-        }
+        timeout = scheduleTimeout(newRun.getCurrentTimeoutMillis(), newRun.getCancellation());
+    }
+
+    private @Nullable ScheduledFuture<?> scheduleTimeout(long timeoutMillis, Cancellation cancellation) {
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - preparationNanos;
         preparationNanos = 0;
+        return timeoutMillis == 0
+                ? null
+                : timer.schedule(() -> cancelWork(cancellation, "statement timeout"), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Makes a cancellation apply also to {@code earlierRun}, which is catching up. Throws if the active statement is cancelled. */
     void resumeRun(StatementRun earlierRun) {
         resumedRun = earlierRun;
+        checkPhase();
         StatementRun currentRun = run;
         if (currentRun != null) {
             currentRun.getCancellation().throwIfCancelled();
@@ -96,30 +102,50 @@ final class ActiveStatement {
         return timeout != null && timeout.getDelay(TimeUnit.NANOSECONDS) <= 0;
     }
 
-    /** Runs {@code work}, which has no {@link StatementRun}, until it is cancelled or {@code timeoutMillis} pass. 0 is no timeout. */
-    <T> T runPreparation(long timeoutMillis, Supplier<T> work) {
-        long startNanos = System.nanoTime();
-        continueRequest();
-        return CancellationPoints.runCancellable(
-                () -> {
-                    continueRequest();
-                    if (timeoutMillis > 0
-                            && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
-                        throw createCancellation("statement timeout");
-                    }
-                },
-                work);
+    /**
+     * Runs {@code work}, which has no {@link StatementRun}. A cancel request or the rest of {@code timeoutMillis} ends its waits and
+     * the statements that it resumes. 0 is no timeout.
+     */
+    <T> T runPhase(long timeoutMillis, Supplier<T> work) {
+        Cancellation cancellation = new Cancellation();
+        phaseCancellation = cancellation;
+        ScheduledFuture<?> phaseTimeout = scheduleTimeout(timeoutMillis, cancellation);
+        try {
+            return cancellation.runWithCancellableWaits(work);
+        } finally {
+            phaseCancellation = null;
+            if (phaseTimeout != null) {
+                phaseTimeout.cancel(false);
+            }
+        }
     }
 
-    /** Like {@link #runPreparation}, but the time also counts toward the timeout of the next statement that runs. */
-    <T> T prepareNextRun(long timeoutMillis, Supplier<T> work) {
-        if (timeoutMillis == 0) {
-            return runPreparation(0, work);
+    /** Throws if the current {@link #runPhase} is cancelled. */
+    void checkPhase() {
+        Cancellation cancellation = phaseCancellation;
+        if (cancellation != null) {
+            cancellation.throwIfCancelled();
         }
-        long startNanos = System.nanoTime();
-        T result = runPreparation(Math.max(1, timeoutMillis - TimeUnit.NANOSECONDS.toMillis(preparationNanos)), work);
-        preparationNanos += System.nanoTime() - startNanos;
+    }
+
+    /** Runs the parsing or binding {@code work} until it is cancelled. Its time counts toward the timeout of the next statement. */
+    <T> T prepareNextRun(long timeoutMillis, Supplier<T> work) {
+        long startNanos = System.nanoTime() - preparationNanos;
+        continueRequest();
+        T result = runPhase(
+                timeoutMillis,
+                () -> CancellationPoints.runCancellable(
+                        () -> {
+                            continueRequest();
+                            checkPhase();
+                        },
+                        work));
+        preparationNanos = System.nanoTime() - startNanos;
         return result;
+    }
+
+    void addQueueDelay(long delayNanos) {
+        preparationNanos += delayNanos;
     }
 
     void deactivateRun() {
@@ -153,14 +179,18 @@ final class ActiveStatement {
     /** Any thread may call this. */
     void cancelRun() {
         requestState.compareAndSet(RequestState.RUNNING, RequestState.CANCELLED);
-        cancelRun(run, "user request");
+        StatementRun currentRun = run;
+        cancelWork(currentRun == null ? null : currentRun.getCancellation(), "user request");
+        cancelWork(phaseCancellation, "user request");
     }
 
-    private void cancelRun(@Nullable StatementRun activeRun, String reason) {
-        for (StatementRun cancelledRun : Arrays.asList(activeRun, resumedRun)) {
-            if (cancelledRun != null) {
-                cancelledRun.getCancellation().cancel(createCancellation(reason));
-            }
+    private void cancelWork(@Nullable Cancellation cancellation, String reason) {
+        if (cancellation != null) {
+            cancellation.cancel(createCancellation(reason));
+        }
+        StatementRun earlierRun = resumedRun;
+        if (earlierRun != null) {
+            earlierRun.getCancellation().cancel(createCancellation(reason));
         }
     }
 

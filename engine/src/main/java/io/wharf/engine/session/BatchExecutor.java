@@ -29,6 +29,11 @@ record BatchExecutor(SessionState session) {
     List<StatementResult> tryExecuteBatch(List<SqlSession.Execution> executions, boolean endsTransaction) {
         StatementRun run = createRun(executions.getFirst(), new Cancellation());
         session.activeStatement.activateRun(run);
+        return run.getCancellation().runWithCancellableWaits(() -> tryExecuteRun(run, executions, endsTransaction));
+    }
+
+    private List<StatementResult> tryExecuteRun(
+            StatementRun run, List<SqlSession.Execution> executions, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(((Write) plan.getCommand()).kind().name());
         StatementBatch batch = new StatementBatch();

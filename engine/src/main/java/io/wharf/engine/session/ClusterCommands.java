@@ -124,10 +124,10 @@ final class ClusterCommands {
         session.commitToSharedCatalog(() -> commitService.createDatabase(name));
         session.createdDatabase = true;
         Securable database = GrantEditor.resolveDatabase(commitService.getTopology(), name);
-        session.services
+        session.commitToSharedCatalog(() -> session.services
                 .policies()
                 .updatePolicy(policy -> policy.putAccessList(
-                        database.key(), database.getAccessList(policy).withOwner(user.getRoleId())));
+                        database.key(), database.getAccessList(policy).withOwner(user.getRoleId()))));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {
@@ -184,8 +184,8 @@ final class ClusterCommands {
         // The earlier statements of the query string may concern this database.
         session.transactions.commitTransaction();
         session.commitToSharedCatalog(() -> commitService.dropDatabase(command.name()));
-        session.services
+        session.commitToSharedCatalog(() -> session.services
                 .policies()
-                .updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key())));
+                .updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key()))));
     }
 }

@@ -96,6 +96,11 @@ final class CommandExecutor {
             StatementHandle statement, List<@Nullable Object> parameters, boolean endsTransaction) {
         StatementRun run = new StatementRun(session, statement, parameters);
         session.activeStatement.activateRun(run);
+        return run.getCancellation().runWithCancellableWaits(() -> executeRun(run, endsTransaction));
+    }
+
+    private StatementResult executeRun(StatementRun run, boolean endsTransaction) {
+        StatementHandle statement = run.getStatement();
         return switch (statement.getLastPlan().getCommand()) {
             case Command.Query _ ->
                 Results.createCounted(
@@ -105,7 +110,7 @@ final class CommandExecutor {
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
             case Command.Execute execute -> {
-                StatementHandle target = session.namedStatements.getStatement(execute.name());
+                StatementHandle target = (StatementHandle) session.namedStatements.getStatement(execute.name());
                 statement.requireResultColumns(target.getResultColumns());
                 yield executeStatement(
                         target, evaluateArguments(run, execute, target.getParameterTypes()), endsTransaction);
@@ -167,7 +172,11 @@ final class CommandExecutor {
             session.transactions.requireBlock("DECLARE CURSOR");
         }
         session.cursors.declareCursor(
-                cursor.name(), cursor.query().columns(), cursor.withHold(), () -> startQuery(run, false));
+                cursor.name(),
+                cursor.query().columns(),
+                cursor.withHold(),
+                () -> session.services.sessionMemory().retainCursor(run.getStatement(), run.getParameters()),
+                () -> startQuery(run, false));
         return Results.createEmpty("DECLARE CURSOR");
     }
 

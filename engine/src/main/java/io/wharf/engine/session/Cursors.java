@@ -6,6 +6,8 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.api.SqlSession.Retention;
 import io.wharf.sql.command.ResultColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The forward-only cursors of one session. A cursor WITH HOLD reads its remaining rows into memory at commit. */
+/** The forward-only cursors of one session. A cursor WITH HOLD reads its remaining rows into memory at commit. The portals of the protocol share the namespace. */
 final class Cursors {
     private static final int MAX_CURSOR_COUNT = 1000;
 
@@ -27,6 +29,7 @@ final class Cursors {
         final long number;
         final List<ResultColumn> columns;
         final boolean withHold;
+        final Retention retention;
         RowStream rows;
         /** Present once the cursor has outlived its transaction. */
         @Nullable
@@ -40,7 +43,8 @@ final class Cursors {
         @Nullable
         Fetch lastFetch;
 
-        Cursor(long number, List<ResultColumn> columns, boolean withHold, RowStream rows) {
+        Cursor(long number, List<ResultColumn> columns, boolean withHold, Retention retention, RowStream rows) {
+            this.retention = retention;
             this.number = number;
             this.columns = columns;
             this.withHold = withHold;
@@ -80,6 +84,7 @@ final class Cursors {
 
         void close() {
             failed = true;
+            retention.close();
             rows.close();
             if (heldRows != null) {
                 heldRows.releaseAll();
@@ -136,30 +141,50 @@ final class Cursors {
     }
 
     private final WriteAdmission admission;
+    private final SessionClient client;
     private final Map<String, Cursor> cursorsByName = new HashMap<>();
     private final Set<Cursor> uncommittedCursors = new HashSet<>();
     private long declaredCount;
 
-    Cursors(WriteAdmission admission) {
+    Cursors(WriteAdmission admission, SessionClient client) {
+        this.client = client;
         this.admission = admission;
     }
 
-    void declareCursor(String name, List<ResultColumn> columns, boolean withHold, Supplier<RowStream> query) {
-        if (cursorsByName.containsKey(name)) {
+    void declareCursor(
+            String name,
+            List<ResultColumn> columns,
+            boolean withHold,
+            Supplier<Retention> retain,
+            Supplier<RowStream> query) {
+        if (cursorsByName.containsKey(name) || client.findPortal(name) != null) {
             throw new WharfException(SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists".formatted(name));
         }
         if (cursorsByName.size() == MAX_CURSOR_COUNT) {
             throw new WharfException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + MAX_CURSOR_COUNT + " cursors");
         }
-        Cursor cursor = new Cursor(++declaredCount, columns, withHold, query.get());
+        Retention retention = retain.get();
+        Cursor cursor;
+        try {
+            cursor = new Cursor(++declaredCount, columns, withHold, retention, query.get());
+        } catch (RuntimeException | Error e) {
+            retention.close();
+            throw e;
+        }
         cursorsByName.put(name, cursor);
         uncommittedCursors.add(cursor);
     }
 
-    /** Returns null if there is no such cursor. */
+    /** Returns null if there is no such cursor or portal of a query. */
     @Nullable
     List<ResultColumn> findColumns(String name) {
+        SessionClient.NamedPortal portal = client.findPortal(name);
+        return portal == null ? findDeclaredColumns(name) : portal.findQueryColumns();
+    }
+
+    @Nullable
+    List<ResultColumn> findDeclaredColumns(String name) {
         Cursor cursor = cursorsByName.get(name);
         return cursor == null ? null : cursor.columns;
     }
@@ -173,6 +198,10 @@ final class Cursors {
 
     /** Returns the next {@code maxRowCount} rows. The cursor advances as they are read. */
     RowStream fetchRows(String name, long maxRowCount) {
+        SessionClient.NamedPortal portal = client.findPortal(name);
+        if (portal != null) {
+            return portal.fetchRows(maxRowCount);
+        }
         Cursor cursor = getCursor(name);
         requireUsable(name, cursor);
         cursor.finishFetch();
@@ -181,6 +210,10 @@ final class Cursors {
     }
 
     void closeCursor(String name) {
+        if (!cursorsByName.containsKey(name) && client.findPortal(name) != null) {
+            client.closePortal(name);
+            return;
+        }
         Cursor cursor = getCursor(name);
         cursorsByName.remove(name);
         uncommittedCursors.remove(cursor);

@@ -9,6 +9,7 @@ import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.parser.ParsedStatement;
@@ -111,12 +112,19 @@ public final class Session implements SqlSession {
                     ? runPreparation(() -> commands.prepareStatement(ddl.statement(), List.of()))
                     : statement;
             if (bound instanceof StatementHandle handle) {
+                if (handle.getLastPlan().getCommand() instanceof Command.Execute execute
+                        && !(state.namedStatements.getStatement(execute.name()) instanceof StatementHandle)) {
+                    PreparedStatement target = state.namedStatements.getStatement(execute.name());
+                    handle.requireResultColumns(target.getResultColumns());
+                    return executeStatement(target, List.of(), endsImplicitTransaction);
+                }
                 state.client.admitStatement(handle.getText());
                 return commands.executeStatement(handle, parameters, endsTransaction);
             }
             state.activeStatement.deactivateRun();
             state.activeStatement.continueRequest();
-            StatementResult result = utilities.executeUtility(((UtilityHandle) statement).command(), endsTransaction);
+            StatementResult result =
+                    runPhase(() -> utilities.executeUtility(((UtilityHandle) statement).command(), endsTransaction));
             state.settings.reportChanges(settingReporter);
             return result;
         } catch (StoreUnavailableException e) {
@@ -148,8 +156,11 @@ public final class Session implements SqlSession {
     @Override
     public void finishImplicitTransaction() {
         try {
-            if (!state.transactions.isInBlock()) {
-                state.transactions.commitTransaction();
+            if (state.transactions.isInImplicitTransaction()) {
+                var _ = runPhase(() -> {
+                    state.transactions.commitTransaction();
+                    return true;
+                });
             }
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
@@ -188,7 +199,34 @@ public final class Session implements SqlSession {
 
     @Override
     public @Nullable List<ResultColumn> findCursorColumns(String name) {
-        return state.cursors.findColumns(name);
+        return state.cursors.findDeclaredColumns(name);
+    }
+
+    @Override
+    public StatementResult fetchCursor(String name, long maxRowCount) {
+        Transaction _ = state.transactions.getTransaction();
+        state.activeStatement.deactivateRun();
+        return Results.createCounted("SELECT", state.cursors.fetchRows(name, maxRowCount));
+    }
+
+    @Override
+    public void closeCursor(String name) {
+        state.cursors.closeCursor(name);
+    }
+
+    @Override
+    public @Nullable PreparedStatement findStatement(String name) {
+        return state.namedStatements.findSqlStatement(name);
+    }
+
+    @Override
+    public void closeStatement(String name) {
+        state.namedStatements.deallocateStatement(name);
+    }
+
+    @Override
+    public void addQueueDelay(long delayNanos) {
+        state.activeStatement.addQueueDelay(delayNanos);
     }
 
     @Override
@@ -208,12 +246,17 @@ public final class Session implements SqlSession {
         state.transactions.rollbackTransaction();
         state.cursors.closeAllCursors();
         state.namedStatements.removeAllStatements();
+        state.settings.releaseHeap();
         state.dropTemporarySchema();
     }
 
     private void becomeIdle() {
         state.activeStatement.finishRequest();
         state.settings.reportChanges(settingReporter);
+    }
+
+    private <T> T runPhase(Supplier<T> work) {
+        return state.activeStatement.runPhase(state.settings.getValues().getStatementTimeoutMillis(), work);
     }
 
     private <T> T runPreparation(Supplier<T> work) {

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.catalog.PendingPolicy;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -71,16 +72,18 @@ final class SessionState implements TransactionManager.Listener {
         this.client = client;
         this.policies = new SessionPolicies(services.policies());
         this.access = new SessionAccess(policies, userName, database, services.groupName(), this::isOwnTemporarySchema);
-        this.namedStatements = new NamedStatements(services.sessionMemory());
-        this.cursors = new Cursors(services.admission());
+        this.namedStatements = new NamedStatements(services.sessionMemory(), client);
+        this.cursors = new Cursors(services.admission(), client);
         Map<String, String> serverValues = Map.of(
                 Settings.SESSION_AUTHORIZATION, userName,
                 Settings.IS_SUPERUSER,
                         Settings.formatBoolean(access.getPrincipal().isSuperuser()),
                 Settings.COMPUTE_GROUP, services.groupName(),
                 Settings.COMPUTE_NODE, services.nodeId());
-        this.settings = new SessionSettings(SettingValues.create(serverValues, startupSettings));
-        this.transactions = new TransactionManager(database, settings, this);
+        this.settings = new SessionSettings(
+                SettingValues.create(serverValues, startupSettings),
+                services.sessionMemory().getStateAccount());
+        this.transactions = new TransactionManager(database, settings, services.sessionMemory(), this);
         this.activeStatement = new ActiveStatement(services.timer());
     }
 
@@ -244,7 +247,10 @@ final class SessionState implements TransactionManager.Listener {
     void commitToSharedCatalog(Runnable change) {
         database.runCommit(() -> {
             try {
-                change.run();
+                var _ = Cancellation.runUncancellably(() -> {
+                    change.run();
+                    return true;
+                });
             } catch (StoreUnavailableException e) {
                 throw new WharfException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN,

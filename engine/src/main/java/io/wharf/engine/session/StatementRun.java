@@ -168,6 +168,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     @Override
+    public String getText() {
+        return statement.getText();
+    }
+
+    @Override
     public List<@Nullable Object> getParameters() {
         return context.getParameters();
     }

@@ -39,9 +39,8 @@ final class TableVacuum {
             }
             if (session.access.ownsObject(
                     session.access.getDatabase().getRelation(catalog, relation), relation.schemaName())) {
-                var _ = session.activeStatement.runPreparation(
-                        session.settings.getValues().getStatementTimeoutMillis(),
-                        () -> vacuumUnlessDropped(relation.id()));
+                var _ = CancellationPoints.runCancellable(
+                        session.activeStatement::checkPhase, () -> vacuumUnlessDropped(relation.id()));
             } else {
                 session.sendNotice("permission denied to vacuum \"%s\", skipping it".formatted(relation.name()));
             }

@@ -151,7 +151,7 @@ final class UtilityExecutor {
                 transactions.rejectBlock("DISCARD ALL");
                 session.settings.resetAllValues();
                 session.cursors.closeAllCursors();
-                session.namedStatements.deallocateStatement(null, session.client);
+                session.namedStatements.deallocateStatement(null);
                 session.dropTemporarySchema();
                 yield "DISCARD ALL";
             }
@@ -165,13 +165,14 @@ final class UtilityExecutor {
             case Command.CloseCursor(String name) -> {
                 if (name == null) {
                     session.cursors.closeAllCursors();
+                    session.client.closePortal(null);
                     yield "CLOSE CURSOR ALL";
                 }
                 session.cursors.closeCursor(name);
                 yield "CLOSE CURSOR";
             }
             case Command.Deallocate(String name) -> {
-                session.namedStatements.deallocateStatement(name, session.client);
+                session.namedStatements.deallocateStatement(name);
                 yield name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
             }
             case Command.Housekeeping housekeeping -> {

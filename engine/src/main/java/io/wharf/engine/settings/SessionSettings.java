@@ -1,5 +1,6 @@
 package io.wharf.engine.settings;
 
+import io.wharf.engine.admission.HeapAccount;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,16 @@ public final class SessionSettings {
      */
     public record State(SettingValues current, SettingValues afterCommit) {}
 
+    private static final long MAX_UNACCOUNTED_BYTES = 16 << 10;
+
     private final SettingValues initialValues;
+    private final HeapAccount account;
+    private long accountedBytes;
     private volatile State state;
     private @Nullable SettingValues reportedValues;
 
-    public SessionSettings(SettingValues initialValues) {
+    public SessionSettings(SettingValues initialValues, HeapAccount account) {
+        this.account = account;
         this.initialValues = initialValues;
         this.state = new State(initialValues, initialValues);
     }
@@ -41,7 +47,11 @@ public final class SessionSettings {
         if (!transactionLocal) {
             afterCommit = afterCommit == state.current() ? current : afterCommit.withValue(key, normalizedValue);
         }
-        restoreState(new State(current, afterCommit));
+        State newState = new State(current, afterCommit);
+        long sizeBytes = computeAccountedBytes(newState);
+        account.acquireBytes(sizeBytes - accountedBytes);
+        accountedBytes = sizeBytes;
+        state = newState;
     }
 
     public void resetAllValues() {
@@ -55,8 +65,26 @@ public final class SessionSettings {
         }
     }
 
+    /** As in PostgreSQL, a custom parameter that has been set stays defined. */
     public void restoreState(State newState) {
-        state = newState;
+        if (newState.equals(state)) {
+            return;
+        }
+        SettingValues current = newState.current().withKeysOf(state.current());
+        state = new State(current, newState.afterCommit() == newState.current() ? current : newState.afterCommit());
+        releaseHeap();
+        accountedBytes = computeAccountedBytes(state);
+        account.addBytes(accountedBytes);
+    }
+
+    /** Call it when the session ends. */
+    public void releaseHeap() {
+        account.addBytes(-accountedBytes);
+        accountedBytes = 0;
+    }
+
+    private static long computeAccountedBytes(State state) {
+        return Math.max(0, state.current().getSizeBytes() + state.afterCommit().getSizeBytes() - MAX_UNACCOUNTED_BYTES);
     }
 
     /** Reports each reported parameter whose value differs from the last report. The first call reports all. */

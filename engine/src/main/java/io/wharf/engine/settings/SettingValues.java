@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable assignment of values to all parameters, with the values that statements read already parsed. */
 public final class SettingValues {
+    private static final long BYTES_PER_ENTRY = 48;
+
     private final Map<String, String> valuesByKey;
+    private final long sizeBytes;
     private final ZoneId timeZone;
     private final List<String> searchPath;
     private final long statementTimeoutMillis;
@@ -32,6 +35,11 @@ public final class SettingValues {
         strongReads = getValue(Settings.READ_CONSISTENCY).equals("strong");
         defaultIsolationLevel = Settings.parseIsolationLevel(getValue(Settings.DEFAULT_ISOLATION));
         defaultReadOnly = getValue(Settings.DEFAULT_READ_ONLY).equals("on");
+        long textLength = 0;
+        for (Map.Entry<String, String> entry : valuesByKey.entrySet()) {
+            textLength += entry.getKey().length() + entry.getValue().length();
+        }
+        sizeBytes = textLength + BYTES_PER_ENTRY * (valuesByKey.size() + searchPath.size());
     }
 
     /**
@@ -55,6 +63,21 @@ public final class SettingValues {
         Map<String, String> changedValues = new HashMap<>(valuesByKey);
         changedValues.put(key, normalizedValue);
         return new SettingValues(changedValues);
+    }
+
+    /** Adds an empty value for each custom parameter that only {@code other} has. */
+    SettingValues withKeysOf(SettingValues other) {
+        if (other == this || valuesByKey.keySet().containsAll(other.valuesByKey.keySet())) {
+            return this;
+        }
+        Map<String, String> changedValues = new HashMap<>(valuesByKey);
+        other.valuesByKey.keySet().forEach(key -> changedValues.putIfAbsent(key, ""));
+        return new SettingValues(changedValues);
+    }
+
+    /** Returns an estimate of the heap for these values. */
+    public long getSizeBytes() {
+        return sizeBytes;
     }
 
     /** Returns null for an unknown key, and for a custom parameter that was never set. */

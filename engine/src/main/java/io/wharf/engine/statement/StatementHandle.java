@@ -84,8 +84,8 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     }
 
     /** Makes this EXECUTE statement describe the rows of {@code target}. */
-    public void adoptResultColumns(StatementHandle target) {
-        resultColumns = target.resultColumns;
+    public void adoptResultColumns(SqlSession.PreparedStatement target) {
+        resultColumns = target.getResultColumns();
     }
 
     /** Throws 0A000 unless {@code actualColumns} are what the client was told. */

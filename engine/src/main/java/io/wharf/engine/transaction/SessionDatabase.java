@@ -3,6 +3,7 @@ package io.wharf.engine.transaction;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -118,7 +119,7 @@ public final class SessionDatabase {
     /** Waits until this node has applied the session's commits, unless it cannot follow the log. */
     void awaitOwnCommits() {
         try {
-            acquireSnapshot(false).close();
+            Cancellation.runUncancellably(() -> acquireSnapshot(false)).close();
         } catch (WharfException | StoreUnavailableException _) {
             // The commits are durable, so the client must not get an error.
         }

@@ -6,6 +6,7 @@ import io.wharf.commit.Rebaser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
@@ -74,12 +75,13 @@ public final class Transaction {
     /** One write for each distinct set of privileges, also after the log is disabled. */
     private final Map<List<?>, Runnable> roleChecks = new HashMap<>(0);
 
-    private final TransactionLog log = new TransactionLog();
+    private final TransactionLog log;
     private boolean inBlock;
     private boolean hasBulkWrite;
     private boolean committing;
 
-    Transaction(SessionDatabase database, SessionSettings settings, long startMicros) {
+    Transaction(SessionDatabase database, SessionSettings settings, HeapAccount logAccount, long startMicros) {
+        this.log = new TransactionLog(logAccount);
         this.database = database;
         this.settings = settings;
         this.startMicros = startMicros;
@@ -159,6 +161,7 @@ public final class Transaction {
         query.recordVersions(getWorkspace());
         pinIsReferenced = true;
         log.addQuery(query, getBase());
+        log.accountStatement(query.getPlan(), query.getScope(), LoggedQuery.MAX_KEPT_BYTES);
     }
 
     /** Returns whether the next statement gets a new snapshot. */
@@ -263,6 +266,9 @@ public final class Transaction {
             disableCatchUpForSettings(statement);
             roleChecks.putIfAbsent(describeAccess(statement.getPlan()), statement.getRoleCheck());
             log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
+            if (!endsTransaction) {
+                log.accountStatement(statement.getPlan(), statement.getScope(), statement.estimateBatchBytes());
+            }
             hasBulkWrite |= !statement.isSmall()
                     && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
             pinIsReferenced |= workspace == null || log.isEnabled() || !statement.isSmall();
@@ -284,7 +290,7 @@ public final class Transaction {
     /** Only the log and the savepoints keep small writes on the heap after they have become files. A large load gives up the log. */
     private void limitRetainedRows() {
         if (workspace != null && reservation != null && reservation.exceedsTransactionShare()) {
-            disableCatchUp("holds too many small writes in memory");
+            log.disableForMemory("small writes");
             reservation.releaseBytes(reservation.getAcquiredBytes()
                     - (savedChanges.isEmpty() ? 0 : savedBytes)
                     - getWorkspace().computeInlineBytes());
@@ -318,6 +324,10 @@ public final class Transaction {
         if (statement.getPlan().getQueries().changesSettings()) {
             disableCatchUp("called set_config in a write");
         }
+    }
+
+    boolean hasUnsavedChanges() {
+        return !savedChanges.isEmpty() && savedChanges.getLast() != workspace;
     }
 
     /** Adds a savepoint with the changes so far. */

@@ -2,17 +2,28 @@ package io.wharf.engine.transaction;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.ValueSizes;
+import io.wharf.engine.admission.HeapAccount;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.incremental.RerunRequiredException;
+import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.LoggedStatement;
 import io.wharf.engine.write.LoggedWrite;
+import io.wharf.engine.write.StatementScope;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.ConstantRows;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +46,21 @@ final class TransactionLog {
 
     private static final int CATCH_UP_TIMEOUT_FACTOR = 4;
 
+    private static final long BYTES_PER_EXECUTION = 1024;
+    private static final long BYTES_PER_LITERAL_CHARACTER = 4;
+
+    /** A larger log leaves a quarter of the node's budget to the smaller ones. */
+    private static final long MAX_SMALL_LOG_BYTES = 1 << 20;
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final HeapAccount account;
+    private final Set<BoundPlan> accountedPlans = new HashSet<>(0);
+    private long accountedBytes;
+
+    /** What the node's heap had no room for, if that has disabled the log. */
+    private @Nullable String excessSubject;
+
     private final List<LoggedStatement> statements = new ArrayList<>(0);
     private final List<WriteStatement> writes = new ArrayList<>(0);
     /** The committed catalog under which all statements were bound, or null if there were several. */
@@ -45,6 +71,10 @@ final class TransactionLog {
     private long catchUpNanos;
     /** It does not count toward the timeout, since one round may build an index of the whole target. */
     private long longestRoundNanos;
+
+    TransactionLog(HeapAccount account) {
+        this.account = account;
+    }
 
     boolean isEnabled() {
         return disabledReason == null;
@@ -97,10 +127,50 @@ final class TransactionLog {
         }
     }
 
+    /** Reserves the heap that the last statement retains, including {@code extraBytes}, or disables the log. */
+    void accountStatement(BoundPlan plan, StatementScope scope, long extraBytes) {
+        if (!isEnabled()) {
+            return;
+        }
+        long sizeBytes = BYTES_PER_EXECUTION
+                + extraBytes
+                + ValueSizes.estimateSizeBytes(scope.getParameters())
+                + (accountedPlans.add(plan) ? estimatePlanBytes(plan, scope.getText()) : 0);
+        long limitBytes =
+                accountedBytes > MAX_SMALL_LOG_BYTES ? account.getLimitBytes() / 4 * 3 : account.getLimitBytes();
+        if (account.tryAcquireBytes(sizeBytes, limitBytes)) {
+            accountedBytes += sizeBytes;
+        } else {
+            disableForMemory("statements");
+        }
+    }
+
+    private static long estimatePlanBytes(BoundPlan plan, String sql) {
+        boolean hasLiteralVectors = plan.getCommand() instanceof Write write
+                && Plans.containsNode(
+                        write.changes(),
+                        node -> node instanceof Plan.Values values && values.rows() instanceof ConstantRows);
+        return hasLiteralVectors
+                ? SessionMemory.estimatePlanBytes("") + BYTES_PER_LITERAL_CHARACTER * sql.length()
+                : SessionMemory.estimatePlanBytes(sql);
+    }
+
+    /** Makes each later conflict error 53000, because the heap has no room for the transaction's {@code subject}. */
+    void disableForMemory(String subject) {
+        if (isEnabled()) {
+            excessSubject = subject;
+            disableLog("holds too many %s in memory".formatted(subject));
+        }
+    }
+
     /** Makes each later conflict error 40001. {@code reason} completes "The transaction ...". */
     void disableLog(String reason) {
         if (isEnabled()) {
             disabledReason = reason;
+            if (accountedBytes > 0) {
+                account.addBytes(-accountedBytes);
+            }
+            accountedPlans.clear();
             writes.forEach(statement -> statement.getReservation().releaseAll());
             statements.forEach(LoggedStatement::releaseSnapshot);
             writes.clear();
@@ -125,6 +195,13 @@ final class TransactionLog {
 
     /** Returns the transaction's changes on {@code newer}, where they met {@code conflict}. */
     Workspace catchUp(DatabaseState newer, WharfException conflict, boolean committing) {
+        if (excessSubject != null) {
+            throw WharfException.createOverloaded(
+                            "the transaction cannot catch up with a conflicting commit, because its %s exceeded this node's heap for them; divide it or use bulk statements"
+                                    .formatted(excessSubject),
+                            RETRY_DELAY)
+                    .withDetail(String.valueOf(conflict.getMessage()));
+        }
         if (disabledReason != null) {
             throw conflict.withHint("The transaction cannot catch up with concurrent commits, because it %s."
                     .formatted(disabledReason));

@@ -2,6 +2,7 @@ package io.wharf.engine.transaction;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.sql.command.Command;
@@ -14,7 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's transaction states for one session: implicit transactions, blocks, failed blocks and savepoints. */
 public final class TransactionManager {
-    private record Savepoint(String name, boolean readOnly, SessionSettings.State settings, Runnable rollbackAction) {}
+    private static final long BYTES_PER_SAVEPOINT = 128;
+    private static final long BYTES_PER_WORKSPACE = 1024;
+
+    // Other sessions cannot make a transaction's first few savepoints fail.
+    private static final int GUARANTEED_SAVEPOINT_COUNT = 8;
+    private static final long GUARANTEED_SAVEPOINT_BYTES = 8 << 10;
+
+    private record Savepoint(
+            String name, boolean readOnly, SessionSettings.State settings, Runnable rollbackAction, long sizeBytes) {}
 
     /** Learns how each transaction ends. */
     public interface Listener {
@@ -32,13 +41,16 @@ public final class TransactionManager {
 
     private final SessionDatabase database;
     private final SessionSettings settings;
+    private final SessionMemory memory;
     private final Listener listener;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private SessionSettings.State committedSettings;
     private @Nullable Transaction transaction;
     private volatile TransactionStatus status = TransactionStatus.IDLE;
 
-    public TransactionManager(SessionDatabase database, SessionSettings settings, Listener listener) {
+    public TransactionManager(
+            SessionDatabase database, SessionSettings settings, SessionMemory memory, Listener listener) {
+        this.memory = memory;
         this.database = database;
         this.settings = settings;
         this.listener = listener;
@@ -59,6 +71,10 @@ public final class TransactionManager {
         return status != TransactionStatus.IDLE;
     }
 
+    public boolean isInImplicitTransaction() {
+        return transaction != null && !isInBlock();
+    }
+
     /** Returns the current transaction, after starting an implicit one if there is none. Error 25P02 if it failed. */
     public Transaction getTransaction() {
         if (status == TransactionStatus.FAILED) {
@@ -67,7 +83,7 @@ public final class TransactionManager {
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
         if (transaction == null) {
-            transaction = new Transaction(database, settings, readClockMicros());
+            transaction = new Transaction(database, settings, memory.getLogAccount(), readClockMicros());
         }
         return transaction;
     }
@@ -114,20 +130,30 @@ public final class TransactionManager {
     public void createSavepoint(String name) {
         requireBlock("SAVEPOINT");
         Transaction current = getTransaction();
+        long sizeBytes = BYTES_PER_SAVEPOINT + name.length() + (current.hasUnsavedChanges() ? BYTES_PER_WORKSPACE : 0);
+        if (!savepoints.isEmpty() && !savepoints.getLast().settings().equals(settings.getState())) {
+            sizeBytes += settings.getValues().getSizeBytes();
+        }
+        if (savepoints.size() < GUARANTEED_SAVEPOINT_COUNT && sizeBytes < GUARANTEED_SAVEPOINT_BYTES) {
+            memory.getStateAccount().addBytes(sizeBytes);
+        } else {
+            memory.getStateAccount().acquireBytes(sizeBytes);
+        }
         current.saveChanges();
-        savepoints.add(new Savepoint(name, current.isReadOnly(), settings.getState(), listener.createRollbackAction()));
+        savepoints.add(new Savepoint(
+                name, current.isReadOnly(), settings.getState(), listener.createRollbackAction(), sizeBytes));
     }
 
     public void releaseSavepoint(String name) {
         requireBlock("RELEASE SAVEPOINT");
         int index = findSavepointIndex(name);
         getTransaction().releaseSavepoints(index, savepoints.get(index).readOnly());
-        savepoints.subList(index, savepoints.size()).clear();
+        removeSavepoints(index);
     }
 
     public void rollbackToSavepoint(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(findSavepointIndex(name) + 1, savepoints.size()).clear();
+        removeSavepoints(findSavepointIndex(name) + 1);
         Savepoint savepoint = savepoints.getLast();
         savepoint.rollbackAction().run();
         status = TransactionStatus.IN_TRANSACTION;
@@ -160,6 +186,12 @@ public final class TransactionManager {
         }
     }
 
+    private void removeSavepoints(int firstIndex) {
+        while (savepoints.size() > firstIndex) {
+            memory.getStateAccount().addBytes(-savepoints.removeLast().sizeBytes());
+        }
+    }
+
     private int findSavepointIndex(String name) {
         for (int index = savepoints.size() - 1; index >= 0; index--) {
             if (savepoints.get(index).name().equals(name)) {
@@ -180,7 +212,7 @@ public final class TransactionManager {
             transaction.releaseResources();
             transaction = null;
             status = TransactionStatus.IDLE;
-            savepoints.clear();
+            removeSavepoints(0);
             if (committed) {
                 settings.commitChanges();
                 committedSettings = settings.getState();

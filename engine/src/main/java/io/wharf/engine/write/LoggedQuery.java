@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A query of an open transaction. It passes its rows on, and keeps a small result to compare it with that of a later run. */
 public final class LoggedQuery implements LoggedStatement, RowStream {
-    private static final long MAX_KEPT_BYTES = 8 << 10;
+    public static final long MAX_KEPT_BYTES = 8 << 10;
 
     private final BoundPlan plan;
     private final StatementScope scope;
@@ -61,6 +61,14 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
         this.source = source;
         this.executor = executor;
         this.reservation = admission.createReservation();
+    }
+
+    public BoundPlan getPlan() {
+        return plan;
+    }
+
+    public StatementScope getScope() {
+        return scope;
     }
 
     /** Reads ahead, and returns whether the whole result is kept. Until it is read, a catch-up may then replace it. */

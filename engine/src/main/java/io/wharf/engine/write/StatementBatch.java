@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.ValueSizes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
@@ -89,6 +90,12 @@ public final class StatementBatch {
             }
         }
         return List.of(outcomes);
+    }
+
+    long estimateParameterBytes() {
+        return variants.stream()
+                .mapToLong(variant -> ValueSizes.estimateSizeBytes(variant.parameterRows))
+                .sum();
     }
 
     int getExecutionCount() {

@@ -29,6 +29,8 @@ public interface StatementScope {
     /** Returns the state of a past version that the last {@link #bindPlan} has resolved. */
     DatabaseState getPastState(long version);
 
+    String getText();
+
     List<@Nullable Object> getParameters();
 
     Cancellation getCancellation();

@@ -82,7 +82,8 @@ final class WriteCombiner {
         Request request = new Request(transaction, rowCount, minVersion);
         Signal signal = queue.enqueueRequest(request) ? awaitSignal(request) : new Lead();
         if (signal instanceof Lead) {
-            signal = leadBatch(request);
+            // The batch has the transactions of other sessions too.
+            signal = Cancellation.runUncancellably(() -> leadBatch(request));
         }
         return switch (signal) {
             case Finished(long version) -> version;

@@ -187,8 +187,13 @@ public final class WriteStatement {
         return sourceRows;
     }
 
-    StatementScope getScope() {
+    public StatementScope getScope() {
         return scope;
+    }
+
+    /** Returns the heap for the parameters of a batch's executions. */
+    public long estimateBatchBytes() {
+        return batch == null ? 0 : batch.estimateParameterBytes();
     }
 
     public boolean isBatch() {

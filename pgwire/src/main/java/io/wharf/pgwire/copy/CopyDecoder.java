@@ -81,6 +81,11 @@ public final class CopyDecoder implements RowStream {
         return null;
     }
 
+    @Override
+    public void close() {
+        source.releaseInput();
+    }
+
     private RowBatch readBlock() {
         while (!endOfBlocks
                 && (pendingBlocks.isEmpty()
@@ -154,6 +159,7 @@ public final class CopyDecoder implements RowStream {
             position = 0;
             while (!endOfInput && input.size() < length) {
                 endOfInput = !source.readChunk(input);
+                source.reserveInput(input.size() + pendingBytes, consumedBytes >= READ_AHEAD_START_BYTES);
             }
         }
     }

@@ -6,4 +6,9 @@ import io.wharf.data.format.OutputBuffer;
 public interface CopySource {
     /** Appends the next chunk to {@code target}, or returns false at the end of the input. */
     boolean readChunk(OutputBuffer target);
+
+    /** Reserves the heap for {@code length} bytes of buffered input, or throws. {@code isAdmitted} tells that the COPY has a bulk permit. */
+    default void reserveInput(long length, boolean isAdmitted) {}
+
+    default void releaseInput() {}
 }

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.wharf.common.FutureResults;
+import io.wharf.common.Cancellation;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -43,7 +43,7 @@ final class LazyStructure<T> {
         if (!Thread.currentThread().isVirtual()) {
             return buildOnce();
         }
-        return FutureResults.awaitResult(requestBuild(0));
+        return Cancellation.awaitCancellably(requestBuild(0));
     }
 
     /** Queues the build for a query that waits for {@code awaitedBytes} in all, unless it is queued for as small a query. */
