@@ -8,7 +8,7 @@
 
 **Fix.** While all three nodes run, the full replica's repair learns that each missed record is chosen, and stores its ballot without the value. That ballot forms a quorum with either holder. The node is `recovering` until it has fetched the values. A rejoining peer copies such a ballot, so that an old disk is not `up` without the value. Completions of up to 4 KiB, such as leases, may use the same space as ballots, down to a 32nd of the reserve.
 
-**The same mistake elsewhere.** A full node that restarted copied every log entry that it had missed into its reserve, without a bound. Its rejoin now omits the values that both peers hold (`RecoveryScenarioTest.rejoinsWithoutFillingTheReserveOfAFullDisk`).
+**The same mistake elsewhere.** A full node that restarted copied every log entry that it had missed into its reserve, without a bound. A model-run tester of the operator's tools saw such a node exit with ENOSPC at every start. Its rejoin now omits the values that both peers hold (`RecoveryScenarioTest.rejoinsWithoutFillingTheReserveOfAFullDisk`).
 
 **Rejected.** Accepting a completion without its value: a reader would return a write that only one disk holds.
 

@@ -137,16 +137,19 @@ public final class RebalancePlanner {
     private void swapMember(MapShard shard, MapShard.Builder next) {
         if (!hasState(shard.getIncoming(), State.ACTIVE)) {
             next.clearMove().clearMovingPosition();
-        } else if (fetchTargetStatus(shard).getRestored()
-                && pollMembers(shard).stream()
-                                .filter(peer -> peer.status().getVoting()
-                                        && peer.status().getVerified()
-                                        && !peer.getState().hasExcludedNode())
-                                .count()
-                        == ShardLayout.REPLICA_COUNT) {
+        } else if (fetchTargetStatus(shard).getRestored() && hasThreeVoters(shard)) {
             next.setDeparting(shard.getMembers(shard.getMovingPosition()))
                     .setMembers(shard.getMovingPosition(), shard.getIncoming());
         }
+    }
+
+    private boolean hasThreeVoters(MapShard shard) {
+        return pollMembers(shard).stream()
+                        .filter(peer -> peer.status().getVoting()
+                                && peer.status().getVerified()
+                                && !peer.getState().hasExcludedNode())
+                        .count()
+                == ShardLayout.REPLICA_COUNT;
     }
 
     /** The departing replica may drop its data only when its successor votes and holds every blob. */
@@ -155,7 +158,20 @@ public final class RebalancePlanner {
             next.setRebuilding(true);
         } else if (isUp(fetchTargetStatus(shard))) {
             next.clearMove().clearMovingPosition();
+        } else if (hasState(shard.getMembers(shard.getMovingPosition()), State.DRAINING) && hasThreeVoters(shard)) {
+            redirectMove(shard, next);
         }
+    }
+
+    /**
+     * A target that is being removed may be too full ever to hold every blob, so it hands its replica over. A departing node
+     * takes it back, because it may hold one of only two copies of a blob.
+     */
+    private void redirectMove(MapShard shard, MapShard.Builder next) {
+        Shards.findMoveSource(shard)
+                .or(() -> placement.reserveReplacement(shard))
+                .ifPresent(node -> next.setDeparting(shard.getMembers(shard.getMovingPosition()))
+                        .setMembers(shard.getMovingPosition(), createMember(node)));
     }
 
     private void replaceLostMember(MapShard shard, int position, MapShard.Builder next) {
@@ -175,7 +191,7 @@ public final class RebalancePlanner {
         List<MapShard> shards = layout.getMap().getShardsList();
         for (MapNode.Builder node : map.getNodesBuilderList()) {
             boolean isLeaving = node.getState() == State.DRAINING
-                    || (node.getState() == State.LOST && shards.stream().noneMatch(MapShard::hasRebuilding));
+                    || (node.getState() == State.LOST && shards.stream().noneMatch(this::mayBeRebuilding));
             if (isLeaving
                     && shards.stream()
                             .allMatch(shard ->
@@ -183,6 +199,11 @@ public final class RebalancePlanner {
                 node.setState(State.REMOVED);
             }
         }
+    }
+
+    /** A redirected rebuild continues as a handover from a draining node. */
+    private boolean mayBeRebuilding(MapShard shard) {
+        return shard.hasRebuilding() || (shard.hasDeparting() && hasState(shard.getDeparting(), State.DRAINING));
     }
 
     private ReplicaStatus fetchTargetStatus(MapShard shard) {

@@ -114,6 +114,38 @@ class RecoveryScenarioTest {
         return crashVoterDuringHandover(true);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesNodeThatFillsWhileItReceivesAShard(boolean replacesLostNode) {
+        startCluster(3, 5, 1);
+        ByteString blob = ByteString.copyFrom(new byte[100_000]);
+        runOnStore(store -> IntStream.range(0, 40).forEach(index -> store.putObject("blob-" + index, blob)));
+        nodes.get(3).getDisk().setFull(true);
+        if (replacesLostNode) {
+            crashAndExcludeNode(0);
+        }
+        runClient(router -> new StoreMembership(router).addNode(3, "spare:3"));
+        if (replacesLostNode) {
+            runClient(router -> new StoreMembership(router).removeNode(0, true));
+        }
+        advanceTime(Duration.ofSeconds(20));
+        assertThat(nodes.get(1).getMap().getShardsList())
+                .anyMatch(replacesLostNode ? MapShard::hasRebuilding : MapShard::hasDeparting);
+
+        if (replacesLostNode) {
+            runClient(router -> new StoreMembership(router).addNode(4, "spare:4"));
+        }
+        runClient(router -> new StoreMembership(router).removeNode(3, false));
+
+        awaitCondition(() ->
+                getLayout(1).listNodes(MapNode.State.REMOVED).equals(replacesLostNode ? List.of(0, 3) : List.of(3)));
+        List.of(1, 3).forEach(node -> nodes.get(node).crashNode());
+        runOnStore(store -> IntStream.range(0, 40)
+                .forEach(index -> assertThat(
+                                store.getObject("blob-" + index).orElseThrow().content())
+                        .isEqualTo(blob)));
+    }
+
     @Test
     void servesWithWitnessAfterVoterFailsDuringAHandover() {
         startCluster(3, 4, 1);
