@@ -1,5 +1,7 @@
 package io.wharf.server.local;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
@@ -10,10 +12,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The files of a local cluster. */
 public record ClusterDirectory(Path path) {
@@ -54,16 +58,55 @@ public record ClusterDirectory(Path path) {
                                 .map(LocalNode::formatRpcAddress)
                                 .toList()),
                 getConfigurationFile());
-        if (!hasCluster()) {
-            Configuration stored = ConfigurationFile.readConfiguration(getConfigurationFile());
-            layout.listGroupNodes(Configuration.STORAGE_GROUP).parallelStream()
-                    .forEach(node -> StorageProcess.createStorageNode(
-                                    stored,
-                                    node.parseIndex(),
-                                    getNodeDirectory(node).path())
-                            .formatDirectory());
+        if (hasCluster()) {
+            PrivateFiles.writeFile(getLayoutFile(), ClusterLayout.JSON.writeValueAsString(layout));
+        } else {
+            formatCluster(layout);
         }
-        PrivateFiles.writeFile(getLayoutFile(), ClusterLayout.JSON.writeValueAsString(layout));
+    }
+
+    /** The layout has another name until the directories are formatted, so that the next call knows which ones it may delete. */
+    private void formatCluster(ClusterLayout layout) throws IOException {
+        Path pendingFile = path.resolve("cluster.json.pending");
+        if (Files.exists(pendingFile)) {
+            for (Path directory :
+                    listDataDirectories(ClusterLayout.JSON.readValue(pendingFile.toFile(), ClusterLayout.class))) {
+                MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+        for (Path directory : listDataDirectories(layout)) {
+            try (Stream<Path> files = Files.list(directory)) {
+                if (files.anyMatch(file -> !file.endsWith("lost+found"))) {
+                    throw new UsageException(
+                            "cannot create a cluster in %s: it has no cluster.json, but %s already holds files"
+                                    .formatted(path, directory));
+                }
+            }
+        }
+        PrivateFiles.writeFile(pendingFile, ClusterLayout.JSON.writeValueAsString(layout));
+        Configuration stored = ConfigurationFile.readConfiguration(getConfigurationFile());
+        for (LocalNode node : layout.listGroupNodes(Configuration.STORAGE_GROUP)) {
+            StorageProcess.createStorageNode(
+                            stored, node.parseIndex(), getNodeDirectory(node).path())
+                    .formatDirectory();
+        }
+        Files.move(pendingFile, getLayoutFile(), StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory();
+    }
+
+    private List<Path> listDataDirectories(ClusterLayout layout) {
+        return layout.listGroupNodes(Configuration.STORAGE_GROUP).stream()
+                .map(node ->
+                        StorageProcess.getDataDirectory(getNodeDirectory(node).path()))
+                .filter(Files::isDirectory)
+                .toList();
+    }
+
+    /** A marker of an incomplete command that returned after a power loss would let the next command delete a cluster in use. */
+    void syncDirectory() throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
     }
 
     /** Exists from before a restore creates the layout until it has succeeded. */

@@ -116,10 +116,7 @@ public final class LocalCluster {
                 throw exception;
             }
             Files.delete(directory.getRestoreMarker());
-            // A marker that returned after a power loss would let the next restore delete a cluster in use.
-            try (FileChannel channel = FileChannel.open(directory.path())) {
-                channel.force(true);
-            }
+            directory.syncDirectory();
         }
         startCluster(null, null);
     }

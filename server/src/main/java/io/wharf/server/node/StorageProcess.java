@@ -32,6 +32,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
         return new StorageProcess(configuration, Witnesses.getNodeIndex(index), directory);
     }
 
+    public static Path getDataDirectory(Path nodeDirectory) {
+        return nodeDirectory.resolve("data");
+    }
+
     /** Prepares the directory for a new cluster. */
     public void formatDirectory() {
         try {
@@ -62,7 +66,7 @@ public record StorageProcess(Configuration configuration, int index, Path direct
 
     private StorageNodeConfig createNodeConfig() {
         Map<Integer, InetSocketAddress> addresses = configuration.storage().resolveAddresses();
-        return new StorageNodeConfig(directory.resolve("data"), index, addresses)
+        return new StorageNodeConfig(getDataDirectory(directory), index, addresses)
                 .withReservedBytes(configuration.storage().reservedMb() << 20);
     }
 }
