@@ -22,7 +22,9 @@ import io.wharf.table.proto.TableCounters;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,20 @@ public final class Checkpoint {
 
     /** Uploads the chunks of {@code state} that {@code previous} does not have. */
     public static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous) {
-        return write(state, previous, state.getUploadScope().storage().getTransfers()::uploadBytes);
+        ObjectTransfers transfers = state.getUploadScope().storage().getTransfers();
+        Queue<String> uploadedKeys = new ConcurrentLinkedQueue<>();
+        try {
+            return write(state, previous, (key, content) -> {
+                uploadedKeys.add(key);
+                return transfers.uploadBytes(key, content);
+            });
+        } catch (WharfException exception) {
+            if (exception.getSqlState() == SqlState.DISK_FULL) {
+                // The collector would delete them only after a later checkpoint, which needs their space.
+                uploadedKeys.forEach(transfers::deleteObject);
+            }
+            throw exception;
+        }
     }
 
     private static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous, TableChunks.Uploader uploader) {

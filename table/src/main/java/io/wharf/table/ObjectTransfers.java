@@ -47,6 +47,10 @@ final class ObjectTransfers {
         verifyFile(object, path);
     }
 
+    void deleteObject(String key) {
+        store.deleteObject(key);
+    }
+
     ByteString downloadBytes(ObjectReference object) {
         String key = object.getKey();
         ByteString content = callStore(key, () -> store.getObject(key))

@@ -8,9 +8,11 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.store.StoreFullException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +109,23 @@ class CollectionProgressTest extends InProcessCluster {
             return listKeys(dataPrefix).size() == liveCount;
         });
         assertThat(readFromStorage(DATABASE)).hasSize(CounterTable.BULK_ROW_COUNT);
+    }
+
+    @Test
+    void aCheckpointThatFullStorageRefusesDeletesItsChunks() {
+        InProcessNode node = startNode("ingest-0");
+        CounterTable table = node.createCounters(DATABASE);
+        CountDownLatch refusal = new CountDownLatch(1);
+        node.store.injectAlways(Operation.WRITE, ".chunk", request -> {
+            var _ = request.get();
+            refusal.countDown();
+            throw new StoreFullException("injected");
+        });
+
+        table.putCounter(1, 1);
+
+        waitUntil(() -> refusal.getCount() == 0
+                && listKeys(openLog(table).getCheckpointPrefix()).stream().noneMatch(key -> key.endsWith(".chunk")));
     }
 
     private void commitAndCheckpoint(InProcessNode node, List<CounterTable> tables) {

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +50,33 @@ class FullStorageTest {
             cluster.executeSql("etl-0", SMALL_INSERT);
             assertThat(countEvents(cluster)).isEqualTo(200_101);
             cluster.runWharf("verify");
+        }
+    }
+
+    @Test
+    void truncateFreesSpaceBesideUnflushedRows(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.executeSql("ingest-0", "CREATE TABLE events (id bigint PRIMARY KEY, digest text); " + BULK_INSERT);
+            // Storage then refuses data files, but accepts log entries.
+            long reservedMb = 2 * (Files.getFileStore(directory).getUsableSpace() >> 20);
+            cluster.restartConfigured(
+                    "[storage]\nreserved_mb = " + reservedMb + "\n[compute]\nretention_seconds = 1\n", "ingest");
+            cluster.executeSql(
+                    "ingest-0", "CREATE TABLE recent AS SELECT md5(id::text) FROM generate_series(1, 8000) id");
+
+            cluster.executeSql("ingest-0", "TRUNCATE events");
+
+            try (StoreConnection storage =
+                    new StoreConnection(new ClusterDirectory(cluster.getDirectory()).readConfiguration())) {
+                await("the deletion of the data files")
+                        .atMost(Duration.ofMinutes(2))
+                        .until(() -> {
+                            // Enough entries cause an early checkpoint.
+                            cluster.executeSql("ingest-0", "BEGIN; INSERT INTO recent VALUES (''); COMMIT;".repeat(20));
+                            return storage.getStore().listAllObjects("databases/").stream()
+                                    .noneMatch(object -> object.key().endsWith(".parquet"));
+                        });
+            }
         }
     }
 

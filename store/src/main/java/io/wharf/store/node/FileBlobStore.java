@@ -192,6 +192,11 @@ final class FileBlobStore implements BlobStore {
         return directory.hasSpaceForBlobs();
     }
 
+    @Override
+    public boolean hasSpace(ByteString key) {
+        return key.toStringUtf8().contains("/checkpoints/") ? directory.hasSpaceForCheckpoints() : hasSpace();
+    }
+
     /** Deletes the files of removed blobs and of uploads that have stopped. */
     void reclaimSpace() throws IOException {
         uploads.forEach((blobId, upload) -> {

@@ -159,6 +159,11 @@ final class NodeDirectory {
         return getUsableBytes() >= config.reservedBytes() / 4;
     }
 
+    /** The files of a dropped table are deleted only after the next checkpoint. */
+    boolean hasSpaceForCheckpoints() {
+        return getUsableBytes() >= config.reservedBytes() / 8;
+    }
+
     /** An exclusion completes every write that a full node has missed, which must not exhaust its reserve. */
     long getMaxCompletionBytes() {
         return config.reservedBytes() / 32;

@@ -105,7 +105,7 @@ final class BlobReconciler {
 
     /** Returns false if the blob is still needed and missing. */
     private boolean restoreBlob(KeyRecord pending, Reply reply) {
-        if (!replicas.hasSpaceForBlobs()) {
+        if (!replicas.hasSpaceForBlob(pending.getKey())) {
             return false;
         }
         if (!fetchBlob(reply.getRecords(0))) {

@@ -25,4 +25,9 @@ public interface BlobStore {
     void removeBlob(ByteString blobId);
 
     boolean hasSpace();
+
+    /** Like {@link #hasSpace()}, except that the blob of {@code key} may be entitled to reserved space. */
+    default boolean hasSpace(ByteString key) {
+        return hasSpace();
+    }
 }

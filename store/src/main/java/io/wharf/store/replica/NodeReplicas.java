@@ -110,6 +110,10 @@ public final class NodeReplicas {
         return blobs.hasSpace();
     }
 
+    boolean hasSpaceForBlob(ByteString key) {
+        return blobs.hasSpace(key);
+    }
+
     boolean hasSpaceForRecords() {
         return rows.hasSpace();
     }

@@ -56,7 +56,7 @@ final class ReplicaQueries {
                 if (!BlobFormat.verifyBlocks(request.getWriteBlocks())) {
                     yield createReply(Code.CONDITION_FAILED);
                 }
-                yield blobs.hasSpace()
+                yield blobs.hasSpace(request.getWriteBlocks().getKey())
                         ? reply.setBlobSealed(blobs.writeChunk(request.getWriteBlocks()))
                         : createReply(Code.NO_SPACE);
             }
