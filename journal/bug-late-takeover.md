@@ -6,9 +6,10 @@
 
 **Cause.** Heartbeats were read in sequence, and each gap of 1.5 s reset the timer. A timer started only when an eviction made its node a watched one. Without a third node, nobody could confirm the failure.
 
-**Fix.** Reads are concurrent, and consecutive slow ones reset a timer once. With two silent watched nodes, a node times all heartbeats. Without a witness, a watcher takes
+**Fix.** Reads are concurrent, and consecutive slow ones reset a timer once. With a silent watched node, a node times all heartbeats. The first fix
+needed two, and a model-run tester found layouts in which a node watches only one, and took over after 24 s. Without a witness, a watcher takes
 a database whose writes fail there and which its owner does not write either. Evicting without a witness was rejected: two nodes would evict each other in turn.
 
-**Cost.** Up to one read for each node every 0.5 s, for 6 s after a multiple failure.
+**Cost.** Up to one read for each node every 0.5 s, for 6 s after a failure.
 
 **Tests.** `FailureDetectionTest`.

@@ -148,6 +148,11 @@ public final class Database {
         return createCommitter().commitMaintenance(changes);
     }
 
+    /** Returns whether a commit of this node has had no answer, and may be waiting for a takeover. */
+    public boolean hasUndecidedCommit() {
+        return ownerClient.hasUndecidedCommit();
+    }
+
     /** Looks up the transaction id of a 40003 error in any database. A transaction that is still pending is aborted. */
     public TransactionOutcome findOutcome(String transactionId) {
         QualifiedTransactionId id = QualifiedTransactionId.parseId(transactionId);

@@ -45,6 +45,7 @@ final class OwnerClient {
     private final DatabaseRecord database;
     private final NodeServices node;
     private volatile Suspicion suspicion = new Suspicion(0, 0);
+    private volatile long undecidedUntilNanos = System.nanoTime();
 
     OwnerClient(DatabaseRecord database, NodeServices node) {
         this.database = database;
@@ -53,7 +54,7 @@ final class OwnerClient {
 
     /**
      * Sends {@code request} to the current owner, and again wherever the lease moves for as long as it is certainly not
-     * applied. The status is never NOT_OWNER: that is error 57P03.
+     * applied. The status is never NOT_OWNER: that is error 57P03. An owner that commits, but answers too late, causes 53000.
      */
     @CanIgnoreReturnValue
     Exchange sendRequest(OwnerRequest.Builder request, Duration timeout) {
@@ -70,7 +71,11 @@ final class OwnerClient {
             Lease newLease = getLease(node.membership().refreshTopology(RETRY_INTERVAL));
             if (newLease.equals(lease)) {
                 if (response.equals(NOT_DELIVERED)) {
-                    throw createUnavailable(response.getMessage());
+                    throw isSaturated(lease)
+                            ? WharfException.createOverloaded(
+                                    "the owner of database \"%s\" is overloaded".formatted(database.name()),
+                                    node.getOptions().responseTimeout())
+                            : createUnavailable(response.getMessage());
                 }
                 if (System.nanoTime() - deadlineNanos > 0) {
                     throw createUnavailable("its ownership is moving");
@@ -111,7 +116,16 @@ final class OwnerClient {
                 .join();
         boolean silent = response.getStatus() == Status.OUTCOME_UNKNOWN;
         suspicion = new Suspicion(silent ? id.epoch() : 0, System.nanoTime() + timeout.toNanos());
-        return response.getStatus() == Status.OK ? OptionalLong.of(response.getVersion()) : OptionalLong.empty();
+        if (response.getStatus() == Status.OK) {
+            return OptionalLong.of(response.getVersion());
+        }
+        undecidedUntilNanos = System.nanoTime() + timeout.toNanos();
+        return OptionalLong.empty();
+    }
+
+    /** Returns whether the owner has just failed to decide a commit of this node. */
+    boolean hasUndecidedCommit() {
+        return System.nanoTime() - undecidedUntilNanos < 0;
     }
 
     WharfException createUnavailable(String reason) {
@@ -134,6 +148,15 @@ final class OwnerClient {
     WharfException createDropped() {
         return new WharfException(
                 SqlState.DATABASE_DROPPED, "database \"%s\" has been dropped".formatted(database.name()));
+    }
+
+    private boolean isSaturated(Lease lease) {
+        return isSuspected(lease)
+                && node.replicas()
+                        .openReplica(database.id())
+                        .getFollower()
+                        .hasAdvancedWithin(node.getOptions().responseTimeout())
+                && !isSilent(lease);
     }
 
     private boolean isSuspected(Lease lease) {

@@ -1,6 +1,7 @@
 package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -59,6 +60,28 @@ class FailureDetectionTest extends InProcessCluster {
         });
 
         waitUntil(() -> catalog.readTopology().getUpNodes().size() == 1);
+    }
+
+    @Test
+    void aNodeThatWatchesOnlyOneSilentNodeTimesAllHeartbeats() {
+        setOptions(createOptions(Duration.ofSeconds(3), Duration.ZERO, Duration.ofSeconds(1), TIMEOUT));
+        network.isolateNode("etl-0");
+        InProcessNode watcher = startNode("etl-0");
+        Topology registered = catalog.updateTopology(topology -> {
+            Topology updated =
+                    topology.registerNode(new NodeAddress("maintenance-0", "maintenance", "127.0.0.1", 0, 0));
+            for (String groupName : List.of("dashboards", "dev")) {
+                for (int index = 0; index < 4; index++) {
+                    updated = updated.registerNode(
+                            new NodeAddress(groupName + "-" + index, groupName, "127.0.0.1", 0, 0));
+                }
+            }
+            return updated;
+        });
+        assertThat(registered.rankWatchedNodes(watcher.service.getNode())).hasSize(1);
+
+        await().atMost(Duration.ofSeconds(12))
+                .until(() -> catalog.readTopology().getUpNodes().size() == 1);
     }
 
     @Test

@@ -18,8 +18,11 @@ import java.util.concurrent.locks.LockSupport;
 final class IncrementLoad {
     static final int COUNTER_COUNT = 3;
 
-    private static final Set<SqlState> NOT_APPLIED =
-            Set.of(SqlState.CANNOT_CONNECT_NOW, SqlState.SERIALIZATION_FAILURE, SqlState.SNAPSHOT_TOO_OLD);
+    private static final Set<SqlState> NOT_APPLIED = Set.of(
+            SqlState.CANNOT_CONNECT_NOW,
+            SqlState.INSUFFICIENT_RESOURCES,
+            SqlState.SERIALIZATION_FAILURE,
+            SqlState.SNAPSHOT_TOO_OLD);
 
     private final Map<Long, Long> acknowledgedCounts = new ConcurrentHashMap<>();
     private final Map<Long, Long> unknownCounts = new ConcurrentHashMap<>();

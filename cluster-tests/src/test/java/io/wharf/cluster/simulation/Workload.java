@@ -27,6 +27,7 @@ final class Workload {
     private static final Set<SqlState> REFUSALS = Set.of(
             SqlState.SERIALIZATION_FAILURE,
             SqlState.CANNOT_CONNECT_NOW,
+            SqlState.INSUFFICIENT_RESOURCES,
             SqlState.DISK_FULL,
             SqlState.DATABASE_DROPPED,
             SqlState.DUPLICATE_DATABASE,

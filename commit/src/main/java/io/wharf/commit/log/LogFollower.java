@@ -26,6 +26,7 @@ public final class LogFollower {
     private final ReentrantLock headLock = new ReentrantLock();
     private final Condition headAdvanced = headLock.newCondition();
     private volatile LogHead head;
+    private volatile long advancedAtNanos = System.nanoTime();
     private volatile long locallyOwnedEpoch;
 
     public LogFollower(ManifestLog log, TableStorage tableStorage) {
@@ -61,11 +62,16 @@ public final class LogFollower {
         try {
             if (!head.isDropped() && (newHead.getVersion() > head.getVersion() || newHead.isDropped())) {
                 head = newHead;
+                advancedAtNanos = System.nanoTime();
                 headAdvanced.signalAll();
             }
         } finally {
             headLock.unlock();
         }
+    }
+
+    public boolean hasAdvancedWithin(Duration duration) {
+        return System.nanoTime() - advancedAtNanos < duration.toNanos();
     }
 
     /** Returns whether the head reached {@code version} within {@code timeout}. It does not read storage. */

@@ -205,14 +205,13 @@ public final class FailureDetector {
         }
     }
 
-    /** If several watched nodes are silent, the watchers of other nodes may be too, so all heartbeats are timed for a while. */
+    /** If a watched node is silent, the watchers of other nodes may be too, so all heartbeats are timed for a while. */
     private List<NodeRecord> listWatchedNodes(Topology topology, NodeRecord self) {
         long timeoutNanos = options.failureTimeout().toNanos();
-        long silentCount = ranks.keySet().stream()
+        boolean hasSilentNode = ranks.keySet().stream()
                 .map(watches::get)
-                .filter(watch -> watch != null && watch.unchangedNanos >= timeoutNanos / 2)
-                .count();
-        if (silentCount > 1) {
+                .anyMatch(watch -> watch != null && watch.unchangedNanos >= timeoutNanos / 2);
+        if (hasSilentNode) {
             watchAllUntilNanos = ticker.read() + 2 * timeoutNanos;
         }
         return ticker.read() - watchAllUntilNanos < 0

@@ -113,6 +113,7 @@ final class WriteCombiner {
                     return signal;
                 }
             } while (!cancellation.isCancelled()
+                    && !database.hasUndecidedCommit()
                     && Math.min(System.nanoTime() - startNanos, System.nanoTime() - lastCommitNanos)
                             < STALL_TIMEOUT.toNanos());
         } catch (InterruptedException e) {
