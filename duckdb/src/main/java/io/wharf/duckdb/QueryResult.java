@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@code duckdb_result}, read as a stream. Several chunks are fetched at a time to amortize the thread handoff. */
 final class QueryResult implements RowStream {
     private static final int CHUNKS_PER_FETCH = 16;
-    private static final long BYTES_PER_FETCH = 4L << 20;
+    private static final long BYTES_PER_FETCH = 1L << 20;
     private static final MemoryLayout LAYOUT =
             MemoryLayout.structLayout(MemoryLayout.sequenceLayout(6, ValueLayout.JAVA_LONG));
     private static final MethodHandle FETCH_CHUNK =

@@ -35,13 +35,19 @@ public final class SessionMemory {
             new HeapAccount("savepoints and settings", Runtime.getRuntime().maxMemory() / 100 * 15);
     private final HeapAccount logAccount = new HeapAccount(
             "the statements of open transactions", Runtime.getRuntime().maxMemory() / 100 * 15);
+    private final Limits limits;
     private final HeapAccount statementAccount;
     private final HeapAccount resultAccount;
     private final Multiset<SharedStatement> retainedStatements = ConcurrentHashMultiset.create();
 
     public SessionMemory(Limits limits) {
+        this.limits = limits;
         statementAccount = new HeapAccount("prepared statements, portals and cursors", limits.maxStatementBytes);
         resultAccount = new HeapAccount("unread results", limits.maxUnreadResultBytes);
+    }
+
+    public Limits getLimits() {
+        return limits;
     }
 
     public HeapAccount getResultAccount() {

@@ -185,6 +185,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public void resumeStatement() {
         context.freezeSettings();
+        if (versions != null) {
+            transaction.releasePastStates();
+        }
         session.activeStatement.resumeRun(this);
         getCancellation().throwIfCancelled();
     }

@@ -17,13 +17,11 @@ import io.wharf.table.TableSubsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** The past versions that one binding or execution of a statement reads. Its transaction keeps them pinned. */
 final class StatementVersions {
     private final SessionState session;
-    private final Map<Long, DatabaseState> statesByVersion = new ConcurrentHashMap<>();
+
     private final Map<Plan, SchemaHistory.PastCatalog> catalogsByPoint = new HashMap<>();
     private final Transaction transaction;
 
@@ -34,6 +32,9 @@ final class StatementVersions {
 
     /** Returns the catalog at the argument of AS OF. Each later binding of the statement gets the same version. */
     SchemaHistory.PastCatalog openVersion(Plan point, StatementContext context) {
+        if (catalogsByPoint.isEmpty()) {
+            transaction.releasePastStates();
+        }
         return catalogsByPoint.computeIfAbsent(point, _ -> evaluatePoint(point, context));
     }
 
@@ -56,7 +57,7 @@ final class StatementVersions {
                     ? value
                     : session.database.getDatabase().getHistory().findVersion(value);
             DatabaseState state = transaction.pinPastVersion(version);
-            statesByVersion.put(version, state);
+
             return new SchemaHistory.PastCatalog(version, state.getCatalog());
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
@@ -64,7 +65,7 @@ final class StatementVersions {
     }
 
     DatabaseState getState(long version) {
-        return Objects.requireNonNull(statesByVersion.get(version));
+        return transaction.pinPastVersion(version);
     }
 
     /** Returns {@code snapshot} with each of {@code tables} under its scan id. */

@@ -57,7 +57,7 @@ public final class SessionDatabase {
         acquireSnapshot(true).close();
     }
 
-    /** Returns the snapshots of the current transaction and its open cursors. Any thread may call this. */
+    /** Returns the snapshots of the current transaction, its open cursors and its past versions. Any thread may call this. */
     public List<DatabaseState> listOpenSnapshots() {
         return Stream.concat(Stream.ofNullable(openSnapshot), streamSnapshots.stream())
                 .distinct()

@@ -6,7 +6,7 @@ import io.wharf.commit.Rebaser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
-import io.wharf.engine.admission.HeapAccount;
+import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
@@ -55,7 +55,7 @@ public final class Transaction {
     /** The changes at each savepoint, outermost first. */
     private final List<@Nullable Workspace> savedChanges = new ArrayList<>(0);
 
-    private final Map<Long, PinnedSnapshot> pastPins = new HashMap<>(0);
+    private final PastVersions pastVersions;
 
     /** The size of {@link #reservation} at the last savepoint. */
     private long savedBytes;
@@ -80,9 +80,10 @@ public final class Transaction {
     private boolean hasBulkWrite;
     private boolean committing;
 
-    Transaction(SessionDatabase database, SessionSettings settings, HeapAccount logAccount, long startMicros) {
-        this.log = new TransactionLog(logAccount);
+    Transaction(SessionDatabase database, SessionSettings settings, SessionMemory memory, long startMicros) {
+        this.log = new TransactionLog(memory.getLogAccount());
         this.database = database;
+        this.pastVersions = new PastVersions(database, memory.getLimits().maxSnapshotBytes() / 4);
         this.settings = settings;
         this.startMicros = startMicros;
         this.isolationLevel = settings.getValues().getDefaultIsolationLevel();
@@ -212,8 +213,14 @@ public final class Transaction {
 
     /** Returns the state at {@code version}, which stays pinned until the transaction ends. */
     public DatabaseState pinPastVersion(long version) {
-        return pastPins.computeIfAbsent(version, database.getDatabase().getHistory()::acquireSnapshot)
-                .getState();
+        return pastVersions.pinVersion(version);
+    }
+
+    /** Frees the heap of the past versions that earlier statements have read. Call it before a statement reads its own. */
+    public void releasePastStates() {
+        if (openStreamCount == 0) {
+            pastVersions.releaseExcessStates();
+        }
     }
 
     /** Notes that the client learns the result of {@code plan}. */
@@ -410,8 +417,7 @@ public final class Transaction {
 
     /** Releases the snapshots and the admitted memory, and forgets the changes. */
     void releaseResources() {
-        pastPins.values().forEach(PinnedSnapshot::close);
-        pastPins.clear();
+        pastVersions.releasePins();
         log.disableLog("has ended");
         firstReadVersions.clear();
         savedChanges.clear();

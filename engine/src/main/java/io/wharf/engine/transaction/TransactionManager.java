@@ -83,7 +83,7 @@ public final class TransactionManager {
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
         if (transaction == null) {
-            transaction = new Transaction(database, settings, memory.getLogAccount(), readClockMicros());
+            transaction = new Transaction(database, settings, memory, readClockMicros());
         }
         return transaction;
     }

@@ -29,7 +29,9 @@ final class NodeConnection {
             .name("connection-", 0)
             .factory();
 
-    private static final long MAX_RESPONSE_BYTES = 4 << 20;
+    /** An idle cursor keeps one response in its node's budget for unread results. */
+    private static final long MAX_RESPONSE_BYTES = 1 << 20;
+
     private static final int MAX_RESPONSE_BATCH_COUNT = 64;
     private static final Duration INTERRUPT_PERIOD = Duration.ofMillis(50);
     /** A cancelled query holds no admission permit, so one that ignores interrupts for this long ends the process. */
