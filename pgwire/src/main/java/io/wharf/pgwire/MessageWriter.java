@@ -142,8 +142,8 @@ final class MessageWriter {
         for (int index = 0; index < columns.size(); index++) {
             SqlType type = columns.get(index).type();
             writeString(columns.get(index).name());
-            buffer.writeInt(0); // source table
-            buffer.writeShort(0); // source column
+            buffer.writeInt((int) columns.get(index).tableOid());
+            buffer.writeShort(columns.get(index).columnNumber());
             buffer.writeInt(type.getClientOid());
             buffer.writeShort((CatalogType.isAliasResult(type) ? TypeKind.OID : type.kind()).getStorageLength());
             buffer.writeInt(type.encodeModifiers());

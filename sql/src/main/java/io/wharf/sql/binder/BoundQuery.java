@@ -1,10 +1,9 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.SqlType;
 import io.wharf.sql.command.Command;
-import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,12 +27,13 @@ record BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
 
     Command.Query toCommand(BindContext context) {
         Plan plan = toPlan(context);
-        List<SqlType> types = plan.getOutputTypes();
-        types.forEach(context.getTextForms()::checkType);
+        List<Symbol> symbols = plan.outputs();
+        plan.getOutputTypes().forEach(context.getTextForms()::checkType);
         return new Command.Query(
                 plan,
                 IntStream.range(0, names.size())
-                        .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
+                        .mapToObj(index ->
+                                ColumnSources.describeColumn(context, plan, symbols.get(index), names.get(index)))
                         .toList());
     }
 

@@ -2,7 +2,6 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,8 +14,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The known issues of sessions and their admission. */
-class SessionKnownIssueTest {
+/** pgjdbc builds its UPDATE from the source table and column of each result column. */
+class UpdatableResultSetTest {
     private static final String NODE = "ingest-0";
     private static TestCluster cluster;
 
@@ -31,7 +30,6 @@ class SessionKnownIssueTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "zero-length delimited identifier|syntax error")
     void updatesRowThroughResultSet() throws SQLException {
         cluster.executeSql(
                 NODE, "CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 1)");
