@@ -44,3 +44,8 @@ CREATE TABLE amounts AS SELECT id, nullif(id, 3) / 8.0 AS amount FROM t;
 SELECT id FROM amounts WHERE coalesce(amount, 1) BETWEEN 1.0 AND 1.5;
 SELECT id FROM amounts WHERE -1 < amount AND 0.5 >= amount;
 SELECT id FROM amounts WHERE amount BETWEEN 0.125000000000000000000000001 AND 0.500000000000000000000000001;
+-- The elements of a jsonb array are equal whatever the scale of their numbers.
+SELECT a @> '{1.0}', a <@ '{1.00}', a && '{1.0}', array_position(a, '1.0'), array_remove(a, '1.0'), array_replace(a, '1.0', '2'), '1.0' = ANY (a), '1.0' <> ALL (a) FROM (VALUES ('{1}'::jsonb[]), ('{10,NULL}')) v(a);
+SELECT '1.0' = ANY (a) FROM (VALUES ('{1}'::jsonb[]), ('{10}')) v(a);
+SELECT array_sort('{10,9}'::jsonb[]); -- refused
+SELECT max(ARRAY[to_jsonb(i)]) FROM generate_series(9, 10) i; -- refused

@@ -166,11 +166,17 @@ final class Lowering {
 
     private static @Nullable Boolean compareWithElements(
             Expression.ArrayComparison comparison, @Nullable Object operand, List<?> elements) {
+        SqlType type = comparison.operand().type();
         boolean hasUnknown = false;
         for (Object element : elements) {
             if (operand == null || element == null) {
                 hasUnknown = true;
-            } else if (comparison.operator().acceptsOrder(Values.compareValues(operand, element)) != comparison.all()) {
+            } else if (comparison
+                            .operator()
+                            .acceptsOrder(Values.compareValues(
+                                    FunctionCatalog.toEqualityKey(operand, type),
+                                    FunctionCatalog.toEqualityKey(element, type)))
+                    != comparison.all()) {
                 return !comparison.all();
             }
         }

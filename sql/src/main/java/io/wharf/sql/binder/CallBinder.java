@@ -319,7 +319,11 @@ final class CallBinder {
                     SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
         context.getTextForms().checkArguments(name, Coercions.getTypes(arguments));
-        return FunctionCatalog.resolveAggregate(name, Coercions.getTypes(arguments));
+        AggregateFunction function = FunctionCatalog.resolveAggregate(name, Coercions.getTypes(arguments));
+        if (name.equals("min") || name.equals("max")) {
+            Comparisons.checkComparable(function.resultType(), true);
+        }
+        return function;
     }
 
     private static @Nullable Expression bindFilter(CallModifiers modifiers, ExpressionBinder filterBinder) {

@@ -1,6 +1,8 @@
 package io.wharf.sql.function;
 
 import io.wharf.common.AllocationBudget;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
 import io.wharf.data.ValueSizes;
 import io.wharf.data.Values;
 import io.wharf.data.format.TextFormat;
@@ -62,21 +64,25 @@ final class ArrayFunctions {
                 .withJava(call -> call.findValue(0) == null
                         ? null
                         : call.getList(0).stream()
-                                .filter(element -> !isSame(element, call.findValue(1)))
+                                .filter(element -> !isSearchedValue(element, call))
                                 .toList());
         registry.define("array_replace(anyarray, anyelement, anyelement) -> anyarray")
                 .withNullArguments()
                 .withJava(call -> call.findValue(0) == null
                         ? null
                         : call.getList(0).stream()
-                                .map(element -> isSame(element, call.findValue(1)) ? call.findValue(2) : element)
+                                .map(element -> isSearchedValue(element, call) ? call.findValue(2) : element)
                                 .toList());
         registry.define("array_reverse(anyarray) -> anyarray")
                 .withJava(call -> call.getList(0).reversed());
-        registry.define("array_sort(anyarray) -> anyarray")
-                .withJava(call -> call.getList(0).stream()
-                        .sorted(Comparator.nullsLast(Values::compareValues))
-                        .toList());
+        registry.define("array_sort(anyarray) -> anyarray").withJava(call -> {
+            if (Set.of(SqlType.JSON, SqlType.JSONB).contains(call.getElementType(0))) {
+                throw WharfException.createUnsupported("ordering of JSON values");
+            }
+            return call.getList(0).stream()
+                    .sorted(Comparator.nullsLast(Values::compareValues))
+                    .toList();
+        });
     }
 
     /** Defines the functions that take or return subscripts, for arrays whose first subscript is {@code lowerBound}. */
@@ -127,7 +133,7 @@ final class ArrayFunctions {
 
     private static void defineContainment(Registry registry, String symbol, BiPredicate<List<?>, List<?>> test) {
         registry.define(symbol + "(anyarray, anyarray) -> bool")
-                .withJava(call -> test.test(call.getList(0), call.getList(1)));
+                .withJava(call -> test.test(listEqualityKeys(call, 0), listEqualityKeys(call, 1)));
     }
 
     private static boolean containsAll(List<?> container, List<?> elements) {
@@ -146,7 +152,7 @@ final class ArrayFunctions {
     private static Stream<Long> findPositions(Arguments call) {
         List<?> elements = findList(call, 0);
         return IntStream.range(0, elements.size())
-                .filter(index -> isSame(elements.get(index), call.findValue(1)))
+                .filter(index -> isSearchedValue(elements.get(index), call))
                 .mapToObj(index -> index + 1L);
     }
 
@@ -154,8 +160,22 @@ final class ArrayFunctions {
         return !call.getList(0).isEmpty() && call.getInt(1, 1) == 1;
     }
 
-    private static boolean isSame(@Nullable Object left, @Nullable Object right) {
-        return (left == null || right == null) ? Objects.equals(left, right) : Values.compareValues(left, right) == 0;
+    /** Returns whether {@code element} is not distinct from argument 1 of {@code call}. */
+    private static boolean isSearchedValue(@Nullable Object element, Arguments call) {
+        Object value = call.findValue(1);
+        return element == null || value == null
+                ? Objects.equals(element, value)
+                : Values.compareValues(
+                                FunctionCatalog.toEqualityKey(element, call.getType(1)),
+                                FunctionCatalog.toEqualityKey(value, call.getType(1)))
+                        == 0;
+    }
+
+    private static List<?> listEqualityKeys(Arguments call, int index) {
+        return call.getList(index).stream()
+                .map(element ->
+                        element == null ? null : FunctionCatalog.toEqualityKey(element, call.getElementType(index)))
+                .toList();
     }
 
     private static List<?> findList(Arguments call, int index) {

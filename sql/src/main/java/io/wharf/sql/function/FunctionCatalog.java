@@ -70,6 +70,11 @@ public final class FunctionCatalog {
 
     private FunctionCatalog() {}
 
+    /** Returns {@code value} in a form that compares as equal to all equal values of {@code type}, such as the jsonb 1 and 1.0. */
+    public static Object toEqualityKey(Object value, SqlType type) {
+        return type.kind() == TypeKind.JSONB ? JsonbFunctions.stripTrailingZeros((String) value) : value;
+    }
+
     public static boolean isAggregate(String name) {
         return !AGGREGATES.getOverloads(name).isEmpty();
     }

@@ -66,7 +66,7 @@ public final class JsonbFunctions {
     }
 
     /** Returns the normal form {@code json} without the zeros that end its numbers' fractions, so that equal values have equal text. */
-    private static String stripTrailingZeros(String json) {
+    static String stripTrailingZeros(String json) {
         StringBuilder output = new StringBuilder();
         boolean quoted = false;
         int copiedEnd = 0;
