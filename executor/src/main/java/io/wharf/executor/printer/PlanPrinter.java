@@ -1,5 +1,7 @@
 package io.wharf.executor.printer;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.SelectBlock.Clause;
@@ -36,6 +38,7 @@ public final class PlanPrinter {
     private final AggregatePrinter aggregates;
     private final SeriesBlocks seriesBlocks;
     private final Set<Symbol> usedSymbols = new HashSet<>();
+    private final Multiset<Integer> scannedTableIds = HashMultiset.create();
     private int aliasCount;
 
     private PlanPrinter(PrintTarget target, ZoneId timeZone) {
@@ -50,7 +53,12 @@ public final class PlanPrinter {
         Plan plan = EvaluationBarriers.insertBarriers(
                 OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))));
         PlanPrinter printer = new PlanPrinter(target, timeZone);
-        Plans.forEachNode(plan, node -> printer.usedSymbols.addAll(Plans.getReferencedSymbols(node)));
+        Plans.forEachNode(plan, node -> {
+            printer.usedSymbols.addAll(Plans.getReferencedSymbols(node));
+            if (node instanceof Plan.CommonTableScan scan) {
+                printer.scannedTableIds.add(scan.id());
+            }
+        });
         return printer.printQuery(plan);
     }
 
@@ -318,7 +326,23 @@ public final class PlanPrinter {
         return "w" + table.id()
                 + (table.recursive()
                         ? " AS (" + printSetOperation((Plan.SetOperation) table.query())
-                        : " AS MATERIALIZED (" + printQuery(table.query()))
+                        : " AS MATERIALIZED (" + printMaterializedQuery(table))
                 + ")";
+    }
+
+    /**
+     * DuckDB streams a common table to its readers through a bounded buffer, which deadlocks if one reader waits for another. It
+     * stores a table whose query contains a recursive one, so this appends one without rows.
+     */
+    private String printMaterializedQuery(Plan.CommonTable table) {
+        String sql = printQuery(table.query());
+        if (scannedTableIds.count(table.id()) < 2) {
+            return sql;
+        }
+        String nulls = joinItems(table.query().outputs().stream()
+                .map(output -> ConstantPrinter.printCast("NULL", output.type()) + " AS " + createAlias())
+                .toList());
+        return "SELECT * FROM ((%s) UNION ALL (WITH RECURSIVE e AS (SELECT %s WHERE FALSE UNION ALL FROM e) FROM e))"
+                .formatted(sql, nulls);
     }
 }
