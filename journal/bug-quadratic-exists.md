@@ -13,3 +13,16 @@ pairs.
 **Cost.** Such an EXISTS aggregates all inner rows, even for few outer rows.
 
 **Test.** `QuadraticPlanTest`.
+
+## Joins on OR, and IN of rows
+
+Testers of clients and drivers also saw `JOIN ON a = x OR b = y` and `c OR (a, b) IN (SELECT ...)` time out. DuckDB compares all
+pairs for the first, and for the second once any field is NULL.
+
+| Form | Fix |
+|---|---|
+| Inner, left or right join on an OR of up to 8 equalities | `DisjunctiveJoins` repeats each row for each alternative, and joins on that one's key. A union of joins would read each input several times |
+| EXISTS with such an OR | One EXISTS for each alternative |
+| IN of rows | EXISTS where NULL acts as FALSE. Elsewhere only the rows with a NULL are compared with all others |
+
+A full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.

@@ -63,6 +63,31 @@ class QuadraticPlanTest extends EngineTestBase {
         }
     }
 
+    @Test
+    void joinsOnAlternativeKeys() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE t AS SELECT i AS id, nullif(i % 2, 0) * i AS a, i + 1 AS b FROM generate_series(1, 1000000) i""");
+        assertThat(local.queryValue("SELECT count(*) FROM t p, t q WHERE p.a = q.a OR p.b = q.id"))
+                .isEqualTo("1499999");
+        assertThat(local.queryValue("SELECT count(*) FROM t p LEFT JOIN t q ON q.id IN (p.a, p.b)"))
+                .isEqualTo("1500000");
+        assertThat(local.queryValue("SELECT count(*) FROM t p WHERE EXISTS (SELECT FROM t WHERE id = p.a OR id = p.b)"))
+                .isEqualTo("999999");
+    }
+
+    @Test
+    void testsMembershipOfRowsWithNulls() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE t AS SELECT i AS id, nullif(i % 2, 0) AS odd, nullif(i, 1) AS copy FROM generate_series(1, 600000) i""");
+        assertThat(local.queryValue("SELECT count(*) FROM t WHERE id = 2 OR (id, odd) IN (SELECT id, odd FROM t)"))
+                .isEqualTo("300001");
+        assertThat(local.queryValue(
+                        "SELECT count(*) FROM t WHERE (id, id) NOT IN (SELECT id, copy FROM t WHERE odd = 1)"))
+                .isEqualTo("300000");
+    }
+
     /** This is how SQLAlchemy reflects the options of identity columns. */
     @Test
     void findsSequencesOfManyTables() {

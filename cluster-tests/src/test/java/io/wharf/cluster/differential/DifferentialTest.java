@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS =
-            "system_catalog,edge_values,guarded_subqueries,exists_extrema,syntax_limits,wide_values,"
+            "system_catalog,edge_values,guarded_subqueries,exists_extrema,syntax_limits,wide_values,shared_subqueries,disjunctive_joins,"
                     + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
                     + "row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,expression_forms,"
                     + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";

@@ -33,6 +33,7 @@ import io.wharf.executor.local.vector.Vectors;
 import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.executor.rewrite.LenientConditions;
 import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -199,7 +200,8 @@ final class Planner {
                         .skip(firstAccessIndex)
                         .filter(Planner::isNarrowed)
                         .map(access -> access.getScan().table().id())
-                        .toList());
+                        .toList(),
+                !Determinism.isRepeatable(plan) && !Plans.isVolatile(plan));
     }
 
     private static boolean isNarrowed(TableAccess access) {

@@ -5,6 +5,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -13,13 +14,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces the rows of an EXISTS that is correlated by equalities and one inequality to the extreme values of each key. DuckDB
- * would enumerate all matching pairs, instead of stopping at the first.
+ * would enumerate all matching pairs, instead of stopping at the first. For an OR of equalities, it would compare all pairs.
  */
 final class ExistsLowering {
     private static final Map<ComparisonOperator, List<String>> EXTREMA_BY_OPERATOR = Map.of(
@@ -48,12 +50,49 @@ final class ExistsLowering {
         while (query instanceof Plan.Project project) {
             query = project.input();
         }
-        Plan lowered = query instanceof Plan.Filter(Plan input, Expression condition)
-                        && !isCorrelated.test(input)
-                        && Expressions.isRepeatable(condition)
-                ? new ExistsLowering(input, createSymbol).tryAggregateRows(Expressions.splitConjuncts(condition))
-                : null;
-        return lowered == null ? expression : new Expression.Exists(lowered);
+        if (!(query instanceof Plan.Filter(Plan input, Expression condition))
+                || isCorrelated.test(input)
+                || !Expressions.isRepeatable(condition)) {
+            return expression;
+        }
+        ExistsLowering lowering = new ExistsLowering(input, createSymbol);
+        List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+        Plan aggregated = lowering.tryAggregateRows(conjuncts);
+        return aggregated != null
+                ? new Expression.Exists(aggregated)
+                : lowering.splitAlternatives(conjuncts).orElse(expression);
+    }
+
+    /** If the only keys are in the operands of an OR, returns one EXISTS for each of those. */
+    private Optional<Expression> splitAlternatives(List<Expression> conjuncts) {
+        if (conjuncts.stream().anyMatch(this::hasKey) || !Determinism.isRepeatable(input)) {
+            return Optional.empty();
+        }
+        for (Expression conjunct : conjuncts) {
+            if (conjunct instanceof Expression.Or(List<Expression> operands)
+                    && operands.size() <= DisjunctiveJoins.MAX_ALTERNATIVE_COUNT
+                    && operands.stream().allMatch(this::hasKey)
+                    && !Expressions.mayRejectInput(conjunct)) {
+                return Optional.of(new Expression.Or(operands.stream()
+                        .map(operand -> conjuncts.stream()
+                                .map(other -> other.equals(conjunct) ? operand : other)
+                                .toList())
+                        .<Expression>map(parts ->
+                                new Expression.Exists(new Plan.Filter(input, Expressions.combineConjuncts(parts))))
+                        .toList()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasKey(Expression condition) {
+        return Expressions.splitConjuncts(condition).stream().anyMatch(conjunct -> {
+            Expression.Comparison comparison = orientComparison(conjunct);
+            return comparison != null
+                    && comparison.operator() == ComparisonOperator.EQUAL
+                    && !isInner(conjunct)
+                    && !isOuter(conjunct);
+        });
     }
 
     private @Nullable Plan tryAggregateRows(List<Expression> conjuncts) {

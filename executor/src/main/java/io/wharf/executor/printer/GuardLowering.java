@@ -1,18 +1,24 @@
 package io.wharf.executor.printer;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.wharf.data.SqlType;
 import io.wharf.executor.local.LiveSymbols;
 import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SubqueryMatcher;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -22,9 +28,20 @@ import java.util.stream.Collectors;
  * Keeps DuckDB from evaluating an operand of CASE, COALESCE, AND or OR for rows that do not reach it. DuckDB turns each
  * subquery into a join below the expression, and {@link ExpressionPrinter} can repeat only simple operands as guards. So the
  * deciding operands are computed first, as columns.
+ *
+ * <p>The copies of a subquery in one node, such as those of a simple CASE, also become one column, because each join could choose
+ * other rows among ties.
  */
 final class GuardLowering {
+    /** {@code column} has the value of {@code subquery} where {@code guard} is TRUE. */
+    private record SharedValue(Expression subquery, Expression guard, Expression column) {}
+
     private final Function<SqlType, Symbol> createSymbol;
+
+    /** The outputs of each subquery that is not repeatable. Its copies have the same outputs. */
+    private final Multiset<List<Symbol>> subqueryOutputs = HashMultiset.create();
+
+    private final Map<List<Symbol>, SharedValue> sharedValues = new HashMap<>();
     private final Set<Symbol> usedSymbols;
 
     /** The input of the node that is being lowered, with the columns that were added so far. */
@@ -47,19 +64,97 @@ final class GuardLowering {
         return Plans.rewrite(plan, node -> switch (node) {
             case Plan.Project project ->
                 new GuardLowering(project.input(), usedSymbols, createSymbol).lowerProject(project);
+            case Plan.Join join
+            when join.lateral() && join.right() instanceof Plan.TableFunction ->
+                new GuardLowering(join.left(), usedSymbols, createSymbol).lowerFunctionJoin(join);
+            case Plan.Values _, Plan.TableFunction _, Plan.Limit _ ->
+                Plans.mapExpressions(
+                        node,
+                        expression -> JoinLowering.hasSubquery(expression)
+                                        && Expressions.getReferencedSymbols(expression)
+                                                .isEmpty()
+                                ? new GuardLowering(
+                                                new Plan.Values(List.of(), List.of(List.of())),
+                                                usedSymbols,
+                                                createSymbol)
+                                        .lowerAsSubquery(expression)
+                                : expression);
             case Plan.Filter filter -> new GuardLowering(filter.input(), usedSymbols, createSymbol).lowerFilter(filter);
             default -> node;
         });
     }
 
     private Plan lowerProject(Plan.Project project) {
-        Plan lowered = Plans.mapExpressions(project, expression -> lowerExpression(expression, Expressions.TRUE));
+        Plan lowered = lowerExpressions(project);
         return Plans.mapInputs(lowered, _ -> input);
+    }
+
+    private Plan lowerFunctionJoin(Plan.Join join) {
+        Plan function = lowerExpressions(join.right());
+        return function.equals(join.right())
+                ? join
+                : Plans.selectOutputs(
+                        new Plan.Join(join.kind(), input, function, join.condition(), true), listUsedOutputs(join));
+    }
+
+    /** Lowers an expression of a node that has no input to hold the columns. */
+    private Expression lowerAsSubquery(Expression expression) {
+        countSubqueries(expression);
+        if (!needsLowering(expression, false)) {
+            return expression;
+        }
+        Plan.Assignment value = new Plan.Assignment(
+                createSymbol.apply(expression.type()), lowerExpression(expression, Expressions.TRUE));
+        return new Expression.ScalarSubquery(expression.type(), new Plan.Project(input, List.of(value)));
+    }
+
+    private Plan lowerExpressions(Plan node) {
+        Plans.getExpressions(node).forEach(this::countSubqueries);
+        return Plans.mapExpressions(node, expression -> lowerExpression(expression, Expressions.TRUE));
+    }
+
+    private void countSubqueries(Expression expression) {
+        Expressions.forEachNode(expression, part -> {
+            Plan query = Expressions.getSubquery(part);
+            if (query != null && !Determinism.isRepeatable(query)) {
+                subqueryOutputs.add(query.outputs());
+            }
+        });
+    }
+
+    private boolean isShared(Expression expression) {
+        Plan query = Expressions.getSubquery(expression);
+        return query != null && !query.outputs().isEmpty() && subqueryOutputs.count(query.outputs()) > 1;
+    }
+
+    /** Returns a column with the value of {@code subquery}, which runs only for the rows for which no earlier copy did. */
+    private Expression shareSubquery(Expression subquery, Expression guard) {
+        List<Symbol> outputs =
+                Objects.requireNonNull(Expressions.getSubquery(subquery)).outputs();
+        SharedValue earlier = sharedValues.get(outputs);
+        SharedValue shared;
+        if (earlier == null || !SubqueryMatcher.areEquivalent(earlier.subquery(), subquery)) {
+            shared = new SharedValue(
+                    subquery, guard, addColumn(GuardedSubquery.guardValue(lowerOperation(subquery, guard), guard)));
+        } else if (listExits(guard).containsAll(listExits(earlier.guard()))) {
+            shared = earlier;
+        } else {
+            Expression isFirst = extendGuard(guard, new Expression.Not(earlier.guard()));
+            Expression value = new Expression.Case(
+                    subquery.type(),
+                    List.of(new Expression.When(isFirst, lowerOperation(subquery, isFirst))),
+                    earlier.column());
+            Expression isComputed = addColumn(new Expression.Or(List.of(earlier.guard(), guard)));
+            shared = new SharedValue(subquery, extendGuard(Expressions.TRUE, isComputed), addColumn(value));
+        }
+        sharedValues.put(outputs, shared);
+        return shared.column();
     }
 
     /** The columns for a conjunct are computed after the earlier conjuncts, and after all conditions of a join. */
     private Plan lowerFilter(Plan.Filter filter) {
         List<Expression> conjuncts = Expressions.splitConjuncts(filter.condition());
+        conjuncts.forEach(this::countSubqueries);
         if (conjuncts.stream().noneMatch(conjunct -> needsLowering(conjunct, false))) {
             return filter;
         }
@@ -80,9 +175,10 @@ final class GuardLowering {
 
     /** @param guard is TRUE for the rows that evaluate {@code expression}, and otherwise FALSE */
     private Expression lowerExpression(Expression expression, Expression guard) {
-        boolean isGuarded = !guard.equals(Expressions.TRUE);
-        if (!needsLowering(expression, isGuarded)) {
+        if (!needsLowering(expression, !guard.equals(Expressions.TRUE))) {
             return expression;
+        } else if (isShared(expression)) {
+            return shareSubquery(expression, guard);
         }
         return switch (expression) {
             case Expression.Case choice -> lowerCase(choice, guard);
@@ -94,19 +190,23 @@ final class GuardLowering {
                 new Expression.Or(lowerOperands(operands, guard, value -> testDistinct(value, Expressions.TRUE)));
             case Expression.Let(Expression value, Expression body) ->
                 lowerExpression(replaceLetValue(body, computeOperand(value, guard)), guard);
-            default -> {
-                // The operands of IN are join keys, which DuckDB computes for all rows.
-                boolean hasJoinKeys = isGuarded && expression instanceof Expression.SubqueryComparison;
-                Expression lowered = Expressions.mapOperands(
-                        expression,
-                        operand -> hasJoinKeys
-                                ? GuardedSubquery.guardFallibleParts(lowerExpression(operand, guard), guard, _ -> true)
-                                : lowerExpression(operand, guard));
-                yield isGuarded && hasFallibleQuery(expression)
-                        ? Expressions.mapSubquery(lowered, query -> GuardedSubquery.guardQuery(query, addColumn(guard)))
-                        : lowered;
-            }
+            default -> lowerOperation(expression, guard);
         };
+    }
+
+    /** Lowers an expression that evaluates all its operands. */
+    private Expression lowerOperation(Expression expression, Expression guard) {
+        boolean isGuarded = !guard.equals(Expressions.TRUE);
+        // The operands of IN are join keys, which DuckDB computes for all rows.
+        boolean hasJoinKeys = isGuarded && expression instanceof Expression.SubqueryComparison;
+        Expression lowered = Expressions.mapOperands(
+                expression,
+                operand -> hasJoinKeys
+                        ? GuardedSubquery.guardFallibleParts(lowerExpression(operand, guard), guard, _ -> true)
+                        : lowerExpression(operand, guard));
+        return isGuarded && hasFallibleQuery(expression)
+                ? Expressions.mapSubquery(lowered, query -> GuardedSubquery.guardQuery(query, addColumn(guard)))
+                : lowered;
     }
 
     private Expression lowerCase(Expression.Case choice, Expression guard) {
@@ -147,6 +247,9 @@ final class GuardLowering {
     }
 
     private boolean needsLowering(Expression expression, boolean isGuarded) {
+        if (isShared(expression)) {
+            return true;
+        }
         List<Expression> operands = Expressions.getOperands(expression);
         if (isGuarded
                 && (hasFallibleQuery(expression)
@@ -212,10 +315,14 @@ final class GuardLowering {
 
     /** Returns the AND of both arguments, in which {@code condition} is evaluated only where {@code guard} is TRUE. */
     private static Expression extendGuard(Expression guard, Expression condition) {
-        List<Expression.When> whens =
-                new ArrayList<>(guard instanceof Expression.Case previous ? previous.whens() : List.of());
+        List<Expression.When> whens = new ArrayList<>(listExits(guard));
         whens.add(new Expression.When(new Expression.Not(condition), Expressions.FALSE));
         return new Expression.Case(SqlType.BOOLEAN, whens, Expressions.TRUE);
+    }
+
+    /** Returns the branches in which {@code guard} is FALSE. */
+    private static List<Expression.When> listExits(Expression guard) {
+        return guard instanceof Expression.Case choice ? choice.whens() : List.of();
     }
 
     private static Expression testDistinct(Expression value, Expression constant) {

@@ -6,6 +6,7 @@ import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -63,14 +64,34 @@ record QuantifierLowering(Predicate<Plan> isCorrelated, Function<SqlType, Symbol
     private Expression lowerExpression(Expression expression, boolean isCondition, boolean isNested) {
         boolean hasConditions =
                 isCondition && (expression instanceof Expression.And || expression instanceof Expression.Or);
+        if (expression instanceof Expression.Case choice) {
+            return new Expression.Case(
+                    choice.type(),
+                    choice.whens().stream()
+                            .map(when -> new Expression.When(
+                                    lowerExpression(convertRowMemberships(when.condition()), false, isNested),
+                                    lowerExpression(when.result(), false, isNested)))
+                            .toList(),
+                    lowerExpression(choice.otherwise(), false, isNested));
+        }
         Expression lowered = Expressions.mapSubquery(
-                Expressions.mapOperands(expression, operand -> lowerExpression(operand, hasConditions, isNested)),
+                Expressions.mapOperands(
+                        expression,
+                        operand -> lowerExpression(
+                                hasConditions && expression instanceof Expression.Or
+                                        ? convertRowMemberships(operand)
+                                        : operand,
+                                hasConditions,
+                                isNested)),
                 query -> lowerNode(query, isNested || isCorrelated.test(query)));
         if (!(lowered instanceof Expression.SubqueryComparison comparison)) {
             return lowered;
         }
         boolean isSemiJoin = isCondition && !comparison.all();
         boolean isIndependent = !isCorrelated.test(comparison.query());
+        if (!isSemiJoin && isRowMembership(comparison)) {
+            return lowerMembership(comparison);
+        }
         if (isIndependent && (!isNested || isSemiJoin || comparison.operands().size() == 1)) {
             return comparison;
         }
@@ -82,12 +103,33 @@ record QuantifierLowering(Predicate<Plan> isCorrelated, Function<SqlType, Symbol
         if (Expressions.getVolatility(comparison) == Volatility.VOLATILE) {
             throw WharfException.createUnsupported("comparing a volatile value with this correlated subquery");
         }
-        if (isIndependent) {
+        if (isIndependent && Determinism.isRepeatable(comparison)) {
             return lowerMembership(comparison);
         }
         return isSemiJoin
                 ? new Expression.Exists(new Plan.Filter(comparison.query(), compareRow(comparison)))
                 : aggregateComparisons(comparison);
+    }
+
+    /** Returns whether {@code comparison} is an uncorrelated IN or NOT IN of rows, in which one NULL makes DuckDB compare all pairs. */
+    private boolean isRowMembership(Expression.SubqueryComparison comparison) {
+        return comparison.operands().size() > 1
+                && ComparisonPrinter.isMembership(comparison)
+                && comparison.operands().stream().allMatch(Expressions::isRepeatable)
+                && !isCorrelated.test(comparison.query())
+                && Determinism.isRepeatable(comparison.query());
+    }
+
+    /** Returns a condition that is TRUE for the same rows as {@code condition}, with EXISTS for each IN of rows. */
+    private Expression convertRowMemberships(Expression condition) {
+        return switch (condition) {
+            case Expression.And _, Expression.Or _, Expression.Case _ ->
+                Expressions.mapOperands(condition, this::convertRowMemberships);
+            case Expression.SubqueryComparison comparison
+            when !comparison.all() && isRowMembership(comparison) ->
+                new Expression.Exists(new Plan.Filter(comparison.query(), compareRow(comparison)));
+            default -> condition;
+        };
     }
 
     /** Finds equal rows with a hash join, so that only rows with a NULL are compared with all rows of the other side. */

@@ -36,7 +36,8 @@ final class SubqueryLowering {
         Plan joined = Plans.rewrite(
                 removeUnusedSubqueries(original),
                 node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, lowering::createSymbol) : node);
-        Plan plan = GuardLowering.rewritePlan(joined, lowering::createSymbol);
+        Plan plan = GuardLowering.rewritePlan(
+                new DisjunctiveJoins(lowering::createSymbol).lowerQuery(joined), lowering::createSymbol);
         Plans.forEachNode(plan, node -> {
             if (node instanceof Plan.With with) {
                 for (Plan.CommonTable table : with.tables()) {

@@ -8,6 +8,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.function.TypeResolution;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -95,6 +96,9 @@ final class Comparisons {
         if (left.size() == 1) {
             return compareValues(symbol, left.getFirst(), right.getFirst());
         }
+        if (isOrdering(symbol) && Stream.concat(left.stream(), right.stream()).anyMatch(Comparisons::isVolatile)) {
+            return orderVolatileRows(symbol, left, right);
+        }
         List<Expression> terms = new ArrayList<>();
         List<Expression> equalPrefix = new ArrayList<>();
         for (int index = 0; index < left.size(); index++) {
@@ -111,6 +115,31 @@ final class Comparisons {
         return symbol.equals("=") || symbol.equals(ExpressionSyntax.IS_NOT_DISTINCT_FROM)
                 ? new Expression.And(terms)
                 : new Expression.Or(terms);
+    }
+
+    private static boolean isVolatile(Expression expression) {
+        return Expressions.getVolatility(expression) == Volatility.VOLATILE;
+    }
+
+    /** Evaluates the first fields of both rows once, as the elements of an array. */
+    private Expression orderVolatileRows(String symbol, List<Expression> left, List<Expression> right) {
+        SqlType type = selectOperandType(
+                symbol, left.getFirst().type(), right.getFirst().type());
+        if (type.elementType() != null) {
+            throw WharfException.createUnsupported("ordering rows that have an array and a volatile field");
+        }
+        Expression pair = new Expression.ArrayConstructor(
+                SqlType.createArray(type),
+                coercions.coerceAll(List.of(left.getFirst(), right.getFirst()), type, CastContext.IMPLICIT));
+        Expression rest = compareRows(symbol, left.subList(1, left.size()), right.subList(1, right.size()));
+        return ConditionalBinder.evaluateOnce(pair, values -> {
+            Expression first = RowSubqueries.selectElement(values, 0);
+            Expression second = RowSubqueries.selectElement(values, 1);
+            return new Expression.Case(
+                    SqlType.BOOLEAN,
+                    List.of(new Expression.When(compareValues("=", first, second), rest)),
+                    compareValues(symbol, first, second));
+        });
     }
 
     /** As in PostgreSQL, the items for which {@code readsRow} is false get a common type, and each other one is compared alone. */

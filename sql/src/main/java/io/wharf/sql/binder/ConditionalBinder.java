@@ -74,7 +74,8 @@ final class ConditionalBinder {
                 results.getFirst());
     }
 
-    private static Expression evaluateOnce(Expression value, UnaryOperator<Expression> createBody) {
+    /** Returns the body over {@code value}, in which a volatile value is computed once, however often it occurs. */
+    static Expression evaluateOnce(Expression value, UnaryOperator<Expression> createBody) {
         boolean hasVolatileSubquery = Expressions.anyMatch(value, node -> {
             Plan query = Expressions.getSubquery(node);
             return query != null && Plans.isVolatile(query);

@@ -13,13 +13,14 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.parser.Collations;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -36,7 +37,19 @@ final class ExpressionBinder {
     private final Coercions coercions;
     private final Comparisons comparisons;
 
+    /** The subqueries that are not repeatable. BETWEEN and row comparisons bind their syntax several times, and must get copies. */
+    private final IdentityHashMap<QuerySyntax, List<Expression>> valuesBySubquery;
+
     ExpressionBinder(BindContext context, Scope scope, Clause clause) {
+        this(context, scope, clause, new IdentityHashMap<>(0));
+    }
+
+    private ExpressionBinder(
+            BindContext context,
+            Scope scope,
+            Clause clause,
+            IdentityHashMap<QuerySyntax, List<Expression>> valuesBySubquery) {
+        this.valuesBySubquery = valuesBySubquery;
         this.context = context;
         this.scope = scope;
         this.clause = clause;
@@ -61,7 +74,7 @@ final class ExpressionBinder {
     }
 
     ExpressionBinder withClause(Clause otherClause) {
-        return new ExpressionBinder(context, scope, otherClause);
+        return new ExpressionBinder(context, scope, otherClause, valuesBySubquery);
     }
 
     /** Returns the bound expression. A quoted literal or a parameter may still have the type UNKNOWN. */
@@ -366,14 +379,17 @@ final class ExpressionBinder {
         Expression left = coercions.resolveUnknown(bind(quantified.left()));
         if (quantified.right() instanceof ExpressionSyntax.ArrayLiteral array
                 && !array.elements().isEmpty()) {
-            List<Expression> terms = bindAll(array.elements()).stream()
-                    .map(element -> coercions.coerce(
-                            calls.createOperatorCall(
-                                    quantified.symbol(), List.of(context.repeatExpression(left), element)),
-                            SqlType.BOOLEAN,
-                            CastContext.IMPLICIT))
-                    .toList();
-            return quantified.all() ? Expressions.combineConjuncts(terms) : Comparisons.combineAlternatives(terms);
+            List<Expression> elements = bindAll(array.elements());
+            return ConditionalBinder.evaluateOnce(left, value -> {
+                List<Expression> terms = elements.stream()
+                        .map(element -> coercions.coerce(
+                                calls.createOperatorCall(
+                                        quantified.symbol(), List.of(context.repeatExpression(value), element)),
+                                SqlType.BOOLEAN,
+                                CastContext.IMPLICIT))
+                        .toList();
+                return quantified.all() ? Expressions.combineConjuncts(terms) : Comparisons.combineAlternatives(terms);
+            });
         }
         if (quantified.right() instanceof ExpressionSyntax.Subquery subquery
                 && subquery.kind() == SubqueryKind.SCALAR) {
@@ -402,11 +418,19 @@ final class ExpressionBinder {
     }
 
     private Expression bindSubquery(ExpressionSyntax.Subquery subquery) {
+        List<Expression> earlier = valuesBySubquery.get(subquery.query());
+        if (earlier != null) {
+            return context.repeatExpression(earlier.getFirst());
+        }
         boolean mayBeKey = clause.aggregation() != null
                 || Set.of("GROUP BY", Aggregation.ARGUMENT_CLAUSE).contains(clause.name());
-        return mayBeKey
+        Expression value = mayBeKey
                 ? context.getRepeatedSubqueries().internSubquery(scope, () -> createSubquery(subquery))
                 : createSubquery(subquery);
+        if (!Determinism.isRepeatable(value)) {
+            valuesBySubquery.put(subquery.query(), List.of(value));
+        }
+        return value;
     }
 
     private Expression createSubquery(ExpressionSyntax.Subquery subquery) {
@@ -432,15 +456,21 @@ final class ExpressionBinder {
     }
 
     private Expression bindSubqueryColumn(ExpressionSyntax.SubqueryColumn column) {
-        BoundQuery query = QueryBinder.bindQuery(context, column.query(), scope.withClause(clause));
-        if (query.outputs().size() != column.columnCount()) {
-            throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+        List<Expression> columns = valuesBySubquery.get(column.query());
+        if (columns == null) {
+            BoundQuery query = QueryBinder.bindQuery(context, column.query(), scope.withClause(clause));
+            if (query.outputs().size() != column.columnCount()) {
+                throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+            }
+            if (!RowSubqueries.mayMixRows(query)) {
+                return RowSubqueries.createSubquery(
+                        context,
+                        query.input(),
+                        coercions.resolveUnknown(query.outputs().get(column.columnIndex())));
+            }
+            columns = RowSubqueries.splitColumns(context, query);
+            valuesBySubquery.put(column.query(), columns);
         }
-        if (column.columnCount() > 1 && Plans.isVolatile(query.input())) {
-            throw WharfException.createUnsupported("a volatile function in a subquery that yields a row");
-        }
-        Expression output = coercions.resolveUnknown(query.outputs().get(column.columnIndex()));
-        return new Expression.ScalarSubquery(
-                output.type(), Projection.projectOutputs(context, query.input(), List.of(output)));
+        return context.repeatExpression(columns.get(column.columnIndex()));
     }
 }

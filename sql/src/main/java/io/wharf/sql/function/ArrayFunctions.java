@@ -163,7 +163,7 @@ final class ArrayFunctions {
     /** Returns whether {@code element} is not distinct from argument 1 of {@code call}. */
     private static boolean isSearchedValue(@Nullable Object element, Arguments call) {
         Object value = call.findValue(1);
-        return element == null || value == null
+        return (element == null || value == null)
                 ? Objects.equals(element, value)
                 : Values.compareValues(
                                 FunctionCatalog.toEqualityKey(element, call.getType(1)),

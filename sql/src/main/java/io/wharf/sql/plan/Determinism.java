@@ -35,6 +35,21 @@ public final class Determinism {
         return !Plans.containsNode(plan, Determinism::isArbitrary);
     }
 
+    /** Returns whether two copies of {@code plan} in one statement yield the same rows. */
+    public static boolean isRepeatable(Plan plan) {
+        return !Plans.containsNode(plan, node -> switch (node) {
+            case Plan.InputRelation _ -> false;
+            case Plan.Aggregate aggregate ->
+                !aggregate.calls().stream().allMatch(call -> ignoresInputOrder(aggregate, call));
+            default -> isArbitrary(node);
+        });
+    }
+
+    /** Returns whether two copies of {@code expression}, with its subqueries, yield the same value. */
+    public static boolean isRepeatable(Expression expression) {
+        return isRepeatable(new Plan.Values(List.of(), List.of(List.of(expression))));
+    }
+
     /** Returns whether {@code node} itself makes a random or arbitrary choice, or reads rows from outside the snapshot. */
     public static boolean isArbitrary(Plan node) {
         return switch (node) {

@@ -7,28 +7,74 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates scalar, EXISTS and ARRAY subqueries: once if they are uncorrelated, otherwise once for each row. */
 final class Subqueries {
 
+    /** The first result of each subquery for its outer values. The binder and the planner copy subqueries, and the copies must agree. */
+    private record Choices(Map<Expression, Map<List<Expression>, Optional<Object>>> valuesBySubquery) {}
+
     private Subqueries() {}
 
     static ColumnVector evaluateSubquery(Expression expression, Plan query, Rows rows, Execution execution) {
         Subquery subquery = execution.getSubquery(query);
+        Map<List<Expression>, Optional<Object>> firstValues = subquery.breaksTies()
+                ? execution
+                        .memoize(Choices.class, Choices.class, () -> new Choices(new HashMap<>()))
+                        .valuesBySubquery()
+                        .computeIfAbsent(expression, _ -> new HashMap<>())
+                : null;
         if (subquery.outerSymbols().isEmpty()) {
             return execution.memoize(
                     expression,
                     ColumnVector.class,
                     () -> Vectors.createSingleton(
                             expression.type(),
-                            computeValue(expression, query, subquery.operator().execute(execution))));
+                            keepFirstValue(
+                                    computeValue(
+                                            expression,
+                                            query,
+                                            subquery.operator().execute(execution)),
+                                    firstValues,
+                                    List::of)));
         }
         VectorBuilder builder = new VectorBuilder(expression.type(), rows.getRowCount());
         subquery.executeForEachRow(
-                rows, execution, (result, _) -> builder.appendValue(computeValue(expression, query, result)));
+                rows,
+                execution,
+                (result, index) -> builder.appendValue(keepFirstValue(
+                        computeValue(expression, query, result),
+                        firstValues,
+                        () -> listOuterValues(subquery, rows, index, execution))));
         return builder.build();
+    }
+
+    private static @Nullable Object keepFirstValue(
+            @Nullable Object value,
+            @Nullable Map<List<Expression>, Optional<Object>> firstValues,
+            Supplier<List<Expression>> outerValues) {
+        return firstValues == null
+                ? value
+                : firstValues
+                        .computeIfAbsent(outerValues.get(), _ -> Optional.ofNullable(value))
+                        .orElse(null);
+    }
+
+    private static List<Expression> listOuterValues(Subquery subquery, Rows rows, int index, Execution execution) {
+        return subquery.outerSymbols().stream()
+                .<Expression>map(symbol -> {
+                    ColumnVector column = Evaluator.getColumn(symbol, rows, execution);
+                    return new Expression.Constant(
+                            symbol.type(), column.getValue(index & Evaluator.getIndexMask(column)));
+                })
+                .toList();
     }
 
     private static @Nullable Object computeValue(Expression expression, Plan query, Rows result) {

@@ -11,8 +11,9 @@ import java.util.function.ObjIntConsumer;
 /** A compiled subquery. {@code outerSymbols} are the columns of enclosing queries that it refers to.
  *
  * @param searchedTableIds the tables that it reads through an index
+ * @param breaksTies whether it calls no volatile function, but two runs may choose different rows
  */
-public record Subquery(Operator operator, List<Symbol> outerSymbols, List<Long> searchedTableIds) {
+public record Subquery(Operator operator, List<Symbol> outerSymbols, List<Long> searchedTableIds, boolean breaksTies) {
     /** The fixed cost of one run, in rows. */
     public static final int RUN_COST = 100;
 

@@ -1,0 +1,15 @@
+-- Joins on an OR of equalities, in which a pair of rows can match several alternatives.
+CREATE TABLE t (id int, a bigint, b numeric, s text);
+INSERT INTO t VALUES (1, 1, 1.0, 'x'), (2, 1, 2, 'x'), (2, 1, 2, 'x'), (3, NULL, 1.00, NULL), (4, 9223372036854775807, NULL, 'y'), (NULL, NULL, NULL, NULL), (6, 7, 8, 'z');
+SELECT * FROM t p JOIN t q ON p.id = q.a OR p.s = q.s;
+SELECT * FROM t p JOIN t q ON p.id IN (q.a, q.id + 1, q.a);
+SELECT * FROM t p, t q WHERE (p.a = q.b AND p.id > 1) OR (q.s = p.s AND q.id < 2) OR p.b = q.b;
+SELECT * FROM t p LEFT JOIN t q ON (q.id = p.a OR q.id = p.b) AND p.s IS NOT NULL;
+SELECT * FROM t p RIGHT JOIN t q ON (q.id = p.a AND p.id > 1) OR q.id = p.b;
+SELECT * FROM t p JOIN t q ON p.id = q.a OR p.s = q.s LEFT JOIN t r ON r.id = p.b OR r.id = q.b WHERE r.s IS NULL;
+SELECT * FROM t p JOIN t q ON p.id = q.a OR p.s = q.s UNION ALL SELECT * FROM t p RIGHT JOIN t q ON p.id = q.a OR p.id = q.b;
+SELECT id FROM t o WHERE EXISTS (SELECT FROM t p LEFT JOIN t q ON q.id = p.a OR q.id = p.b WHERE p.id = o.id AND q.id IS NULL);
+WITH RECURSIVE r(id) AS (SELECT 1 UNION SELECT t.id FROM r LEFT JOIN t ON t.a = r.id OR t.b = r.id) SELECT * FROM r;
+UPDATE t SET s = 'matched' FROM t q WHERE t.id = q.a OR t.id = q.b RETURNING t.*;
+MERGE INTO t USING (VALUES (6, 8), (50, 51)) v(k, l) ON id = k OR b = l WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (k) RETURNING id;
+SELECT id, NOT EXISTS (SELECT FROM t WHERE id > 1 AND (a = o.id OR (b = o.b AND s IS NOT NULL))) FROM t o;
