@@ -15,6 +15,9 @@ values to NULL makes `1 / coalesce(d, 0)` fail, and copying the guard's expressi
 which can make it quadratic. Keys of inequality joins stay unguarded, because a guard there would force a nested loop; the manual
 lists what else is unguarded.
 
+**Undone.** We also deferred the row count check of every uncorrelated subquery to the rows that use it. `SecurityBarrierTest` then
+saw an error that changed when a hidden row was deleted, so outside a branch that check is unconditional, even without outer rows.
+
 **Cost.** One projection for each guarded subquery, and one hash join for a correlated subquery with arithmetic. It was not timed.
 
 **Test.** `guarded_subqueries.sql` of `DifferentialTest`. 1,263 generated statements with nested guards also matched PostgreSQL.

@@ -47,7 +47,6 @@ SELECT count(CASE WHEN random() < 0.5 THEN (SELECT max(amount / i) FROM entries)
 SELECT CASE WHEN EXISTS (SELECT FROM entries WHERE amount > 9) THEN (SELECT 100 / count(*) FROM entries WHERE amount > 9) END;
 SELECT id, coalesce(id, (SELECT max(body::int) FROM entries)) FROM items;
 SELECT id, id > 0 OR EXISTS (SELECT FROM entries WHERE body::int > 99) FROM items;
-SELECT (SELECT amount FROM entries) FROM items WHERE kind = 'absent';
 -- A row that evaluates the subquery gets its error.
 SELECT id, CASE WHEN id < 3 THEN (SELECT sum(amount / divisor) FROM entries) END FROM items;
 SELECT id, CASE WHEN id < 3 THEN (SELECT sum(body::int) FROM entries WHERE item_id = id) END FROM items;

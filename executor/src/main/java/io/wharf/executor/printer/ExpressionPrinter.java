@@ -208,14 +208,8 @@ final class ExpressionPrinter {
 
     /** DuckDB runs a subquery for all rows, so in a branch the check of its row count is deferred to the rows that use it. */
     private String printScalarSubquery(Plan query) {
+        boolean defersCheck = !Plans.hasAtMostOneRow(query) && (isInBranch || !isEqualityLookup(query));
         String sql = "(" + plans.printQuery(query) + ")";
-        if (Plans.hasAtMostOneRow(query)) {
-            return sql;
-        }
-        // An uncorrelated subquery runs even if there is no outer row.
-        boolean defersCheck = isInBranch
-                || !isEqualityLookup(query)
-                || Plans.getFreeSymbols(query).isEmpty();
         return defersCheck ? printOnlyElement("ARRAY" + sql) : sql;
     }
 

@@ -38,7 +38,7 @@ final class GuardLowering {
 
     private final Function<SqlType, Symbol> createSymbol;
 
-    /** The outputs of each subquery that is not repeatable. Its copies have the same outputs. */
+    /** The outputs of each subquery that breaks ties. Its copies have the same outputs. */
     private final Multiset<List<Symbol>> subqueryOutputs = HashMultiset.create();
 
     private final Map<List<Symbol>, SharedValue> sharedValues = new HashMap<>();
@@ -116,7 +116,7 @@ final class GuardLowering {
     private void countSubqueries(Expression expression) {
         Expressions.forEachNode(expression, part -> {
             Plan query = Expressions.getSubquery(part);
-            if (query != null && !Determinism.isRepeatable(query)) {
+            if (query != null && !Determinism.isRepeatable(query) && !Plans.isVolatile(query)) {
                 subqueryOutputs.add(query.outputs());
             }
         });
