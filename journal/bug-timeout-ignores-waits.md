@@ -8,7 +8,7 @@
 the wait for a core did not count.
 
 **Fix.** Every phase of a statement runs in `Cancellation.runWithCancellableWaits`. The waits for a snapshot, the topology, the access policy, a column's
-load and the prefetch before a commit end with it. Sent commits, and the batch that a combiner's leader runs for other sessions, are exempt.
+load, the write buffer and the prefetch before a commit end with it. Sent commits, and the batch that a combiner's leader runs for other sessions, are exempt.
 
 **Cost.** A `COMMIT` whose catch-up outlasts the timeout now gets 57014. With a timeout set, each statement schedules up to three more timers.
 

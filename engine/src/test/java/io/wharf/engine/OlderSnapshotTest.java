@@ -7,6 +7,8 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.table.DatabaseState;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,26 @@ class OlderSnapshotTest extends EngineTestBase {
         local.execute("DELETE FROM events WHERE id = 7; UPDATE accounts SET balance = balance + 10");
         job.execute("COMMIT");
         assertThat(readAccounts()).containsExactly("1|111", "2|211");
+    }
+
+    @Test
+    void releasesSnapshotsOfWritesThatChangeNoRow() {
+        local.execute("CREATE TABLE events (id int, payload text)");
+        TestSession job = openSession(0);
+        var update = job.prepare("UPDATE accounts SET balance = 0 WHERE id = $1");
+        job.execute("SET read_consistency = strong; BEGIN ISOLATION LEVEL READ COMMITTED");
+        List<WeakReference<DatabaseState>> states = new ArrayList<>();
+        for (int round = 0; round < 17; round++) {
+            states.add(runBesideIngest(job, "UPDATE accounts SET balance = 0 WHERE id = 3"));
+            var _ = job.executeBatch(update, List.of(List.of(3L), List.of(4L)));
+            try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, false)) {
+                states.add(new WeakReference<>(pin.getState()));
+            }
+        }
+        await().atMost(Duration.ofSeconds(30)).until(() -> {
+            System.gc();
+            return states.get(0).refersTo(null) && states.get(1).refersTo(null);
+        });
     }
 
     private WeakReference<DatabaseState> runBesideIngest(TestSession job, String sql) {

@@ -3,6 +3,7 @@ package io.wharf.table;
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
@@ -20,8 +21,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -299,8 +302,20 @@ public final class TableStorage implements AutoCloseable {
     /** Waits for room in the write buffer, and returns the action that releases it. */
     Runnable reserveWriteBuffer(long sizeBytes) {
         int permitCount = convertToPermits(Math.min(sizeBytes, options.writeBufferBytes));
-        writeBufferMebibytes.acquireUninterruptibly(permitCount);
-        return () -> writeBufferMebibytes.release(permitCount);
+        Supplier<Runnable> acquire = () -> {
+            writeBufferMebibytes.acquireUninterruptibly(permitCount);
+            return () -> writeBufferMebibytes.release(permitCount);
+        };
+        if (Cancellation.findCurrent() == null) {
+            return acquire.get();
+        }
+        CompletableFuture<Runnable> grant = CompletableFuture.supplyAsync(acquire, Thread::startVirtualThread);
+        try {
+            return Cancellation.awaitCancellably(grant);
+        } catch (WharfException cancellation) {
+            var _ = grant.thenAccept(Runnable::run);
+            throw cancellation;
+        }
     }
 
     ObjectReference uploadDeleteFile(String key, RowIdSet ids) {

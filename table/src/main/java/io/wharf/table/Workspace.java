@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.google.common.collect.Sets;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.RelationDefinition;
@@ -177,9 +178,9 @@ public final class Workspace {
         }
     }
 
-    /** Makes the commit fail with 40001 if another transaction changes the table first, as SERIALIZABLE requires. */
+    /** Makes the commit fail with 40001 if another transaction changes the table or view first, as SERIALIZABLE requires. */
     public Workspace recordRead(long tableId) {
-        return base.findTableState(tableId) == null || readTableIds.contains(tableId)
+        return base.getCatalog().findRelation(tableId).isEmpty() || readTableIds.contains(tableId)
                 ? this
                 : new Workspace(scope, base, view, schemaChanges, stagedTables, readTableIds.plus(tableId));
     }
@@ -347,6 +348,8 @@ public final class Workspace {
             }
         }
         relationIds.addAll(alteredIds);
+        Set<Long> readViewIds = Sets.filter(readTableIds, relationId -> base.findTableState(relationId) == null);
+        relationIds.addAll(readViewIds);
         TransactionChanges.Builder changes = Changes.createBuilder();
         PersistentCatalog catalog = base.getPersistentCatalog();
         for (long relationId : relationIds) {
@@ -360,7 +363,7 @@ public final class Workspace {
                 }
             }
         }
-        for (long tableId : readTableIds) {
+        for (long tableId : readTableIds.minusAll(readViewIds)) {
             changes.addReadsBuilder()
                     .setTableId(tableId)
                     .setChangeCount(base.getTableState(tableId).getChangeCount());

@@ -5,7 +5,9 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.ViewDefinition;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
@@ -25,6 +27,7 @@ import io.wharf.table.TableVersion;
 import io.wharf.table.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,6 +74,9 @@ public final class Transaction {
     private @Nullable WriteReservation reservation;
     /** By table id, the committed version that the transaction first read. */
     private final Map<Long, TableVersion> firstReadVersions = new HashMap<>(0);
+
+    /** The views that a SERIALIZABLE transaction has read, directly or through others. */
+    private final Set<ViewDefinition> readViews = new HashSet<>(0);
 
     /** One write for each distinct set of privileges, also after the log is disabled. */
     private final Map<List<?>, Runnable> roleChecks = new HashMap<>(0);
@@ -235,6 +241,19 @@ public final class Transaction {
                 .readTableIds()
                 .forEach(tableId ->
                         firstReadVersions.computeIfAbsent(tableId, _ -> TableVersion.findVersion(state, tableId)));
+        if (isolationLevel == IsolationLevel.SERIALIZABLE) {
+            SchemaCatalog catalog = workspace != null && workspace.getBase() == state
+                    ? workspace.getSnapshot().getCatalog()
+                    : state.getCatalog();
+            plan.getBoundStatement().scannedRelations().forEach(relation -> recordViewReads(relation, catalog));
+        }
+    }
+
+    private void recordViewReads(RelationDefinition relation, SchemaCatalog catalog) {
+        if (relation instanceof ViewDefinition view && readViews.add(view)) {
+            view.dependencyIds()
+                    .forEach(id -> catalog.findRelation(id).ifPresent(source -> recordViewReads(source, catalog)));
+        }
     }
 
     /** Keeps the current snapshot pinned until the result is run or the transaction ends. */
@@ -601,6 +620,9 @@ public final class Transaction {
         if (isolationLevel == IsolationLevel.SERIALIZABLE) {
             for (long tableId : firstReadVersions.keySet()) {
                 result = result.recordRead(tableId);
+            }
+            for (ViewDefinition view : readViews) {
+                result = result.recordRead(view.id());
             }
         }
         return result;

@@ -108,6 +108,12 @@ public final class StatementBatch {
                 variant.getSourceRows().prefetchTargets(state, variant.scope.createContext(state, Map.of())));
     }
 
+    void releaseTargets() {
+        variants.stream()
+                .filter(variant -> variant.sourceRows != null)
+                .forEach(variant -> variant.getSourceRows().releaseTargets());
+    }
+
     void releaseRows() {
         variants.stream()
                 .filter(variant -> variant.sourceRows != null

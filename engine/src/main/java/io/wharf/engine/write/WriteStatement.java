@@ -138,6 +138,12 @@ public final class WriteStatement {
     }
 
     void releaseSnapshot() {
+        if (sourceRows != null) {
+            sourceRows.releaseTargets();
+        }
+        if (batch != null) {
+            batch.releaseTargets();
+        }
         snapshotChange = null;
     }
 

@@ -74,6 +74,11 @@ public final class SourceRows {
         }
     }
 
+    /** Drops the prefetched target rows, and the reference to their state. */
+    public void releaseTargets() {
+        prefetched = null;
+    }
+
     /** Returns the rows of {@link Write#changes} on the snapshot of {@code context}. */
     public RowBatch computeChanges(ExecutionContext context) {
         RowBatch changes = sortChanges(computeNumberedChanges(Vectors.createIndexes(getRowCount()), context));
