@@ -31,7 +31,6 @@ final class MembershipMonitor {
     private final Duration exclusionTimeout;
     private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
     private final BooleanSupplier acceptsDataLoss;
-    private boolean trustDisk;
 
     MembershipMonitor(
             ShardClient shard,
@@ -39,7 +38,6 @@ final class MembershipMonitor {
             Replica replica,
             int nodeIndex,
             Duration exclusionTimeout,
-            boolean trustDisk,
             BooleanSupplier acceptsDataLoss) {
         this.shard = shard;
         // The reads of an exclusion need the local vote, and their timeout would delay the rejoin that restores it.
@@ -52,7 +50,6 @@ final class MembershipMonitor {
         this.replica = replica;
         this.nodeIndex = nodeIndex;
         this.exclusionTimeout = exclusionTimeout;
-        this.trustDisk = trustDisk;
         this.acceptsDataLoss = acceptsDataLoss;
     }
 
@@ -66,10 +63,10 @@ final class MembershipMonitor {
             return;
         }
         List<Peer> peers = List.copyOf(answering.values());
-        trustDisk &= !self.status().getVoting();
         WitnessView witnesses = witnessPoll.get();
         if (needsRejoin(self, peers, witnesses)) {
-            new Rejoin(replica, self, peers, witnesses).rejoinShard(trustDisk, acceptsDataLoss.getAsBoolean());
+            new Rejoin(replica, self, peers, witnesses)
+                    .rejoinShard(replica.isDiskTrusted(), acceptsDataLoss.getAsBoolean());
         } else if (peers.size() == 1) {
             Peer partner = peers.getFirst();
             int thirdNode = self.getThirdNode(partner);

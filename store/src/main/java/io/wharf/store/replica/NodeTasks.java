@@ -72,7 +72,10 @@ public final class NodeTasks {
     }
 
     public void startTasks() {
-        startReplicaTasks(settings.trustDisk());
+        if (settings.trustDisk()) {
+            replicas.getAssignment().replicas().values().forEach(Replica::trustDisk);
+        }
+        startReplicaTasks();
         if (Witnesses.isWitness(nodeIndex)) {
             runner.startTask(
                     "witness",
@@ -141,13 +144,13 @@ public final class NodeTasks {
         if (acceptsDataLoss && isUp()) {
             acceptsDataLoss = false;
         }
-        startReplicaTasks(false);
+        startReplicaTasks();
         if (router.getLayout().getVersion() > replicas.getAssignment().getMapVersion()) {
             router.sendMap(List.of(nodeIndex));
         }
     }
 
-    private void startReplicaTasks(boolean trustDisk) {
+    private void startReplicaTasks() {
         Assignment assignment = replicas.getAssignment();
         ShardLayout layout = assignment.layout();
         if (layout != null) {
@@ -155,8 +158,7 @@ public final class NodeTasks {
         }
         for (Replica replica : assignment.replicas().values()) {
             if (!startedReplicas.contains(replica)) {
-                new ReplicaTasks(runner, router, replica, replicas)
-                        .startTasks(settings, trustDisk, () -> acceptsDataLoss);
+                new ReplicaTasks(runner, router, replica, replicas).startTasks(settings, () -> acceptsDataLoss);
             }
         }
         startedReplicas = Set.copyOf(assignment.replicas().values());

@@ -20,6 +20,7 @@ final class Replica {
     private volatile List<Integer> unresponsiveNodes = List.of();
     private volatile boolean restored;
     private volatile boolean superseded;
+    private volatile boolean diskTrusted;
 
     Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
         this.shard = shard;
@@ -41,6 +42,7 @@ final class Replica {
         acceptor.inheritVotes(
                 predecessor.acceptor, state, Shards.listMemberNodes(shard).contains(nodeIndex));
         restored = predecessor.restored && status.getVoting();
+        diskTrusted = predecessor.diskTrusted;
     }
 
     MapShard getShard() {
@@ -83,6 +85,18 @@ final class Replica {
             restored = false;
         }
         durableStatus = acceptor.getStatus();
+        if (durableStatus.getVoting()) {
+            diskTrusted = false;
+        }
+    }
+
+    /** Applies {@code --trust-disk} until the replica votes, in this or a later version of the shard. */
+    void trustDisk() {
+        diskTrusted = true;
+    }
+
+    boolean isDiskTrusted() {
+        return diskTrusted;
     }
 
     void setSilentNodes(List<Integer> silentNodes, List<Integer> unresponsiveNodes) {

@@ -50,7 +50,7 @@ public final class ReplicaTasks {
     }
 
     /** Starts the tasks of the replica's role. A departing replica has none. */
-    void startTasks(Settings settings, boolean trustDisk, BooleanSupplier acceptsDataLoss) {
+    void startTasks(Settings settings, BooleanSupplier acceptsDataLoss) {
         ShardClient shard = new ShardClient(router, replica.getShard(), 0);
         Handover handover = new Handover(shard, replica, nodeIndex);
         if (replica.isIncoming(nodeIndex)) {
@@ -59,7 +59,7 @@ public final class ReplicaTasks {
             // The tasks stay with this version: a quorum of another would prove nothing about this replica.
             Proposer proposer = new Proposer(router, _ -> shard);
             MembershipMonitor monitor = new MembershipMonitor(
-                    shard, router, replica, nodeIndex, settings.exclusionTimeout(), trustDisk, acceptsDataLoss);
+                    shard, router, replica, nodeIndex, settings.exclusionTimeout(), acceptsDataLoss);
             startTask(
                     "membership",
                     () -> {

@@ -257,6 +257,23 @@ class RecoveryScenarioTest {
     }
 
     @Test
+    void trustsDiskWhoseShardWasSplitWhileItsNodeWasStopped() {
+        startCluster(3, 4, 0);
+        putKeys("before-", 10);
+        crashAndExcludeNode(0);
+        runClient(router -> new StoreMembership(router).addNode(3, "spare:3"));
+        advanceTime(Duration.ofSeconds(10));
+        assertThat(nodes.get(1).getMap().getShardsCount()).isGreaterThan(1);
+        nodes.get(2).crashNode();
+
+        // Node 0 adopts the new map before it reaches a peer that has its version of the shard.
+        nodes.get(0).trustDisk();
+        faults.startNode(0);
+
+        assertKeyCount("before-", 10);
+    }
+
+    @Test
     void rejoinsWhilePeerHasAHungDisk() {
         startCluster(3, 3, 1);
         nodes.get(0).stallDisk(HOUR_NANOS);
