@@ -1,8 +1,10 @@
 package io.wharf.store.replica;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.Guard;
+import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ReplicaStatus;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
@@ -80,6 +82,13 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
     /** Sends a query as bulk traffic, provided that the replica has not restarted. */
     Reply queryReplica(Request.Builder request) {
         return shard.requireReply(node, request.setGuard(createGuard()).setBulkGroup(BULK_GROUP));
+    }
+
+    /** Returns the record of {@code key} without its content. */
+    KeyRecord fetchRecord(ByteString key) {
+        Request.Builder request = shard.createRequest().setOmitContent(true);
+        request.getFetchRecordsBuilder().addRecordsBuilder().setKey(key);
+        return queryReplica(request).getRecords(0);
     }
 
     /** Sends a request, provided that the replica has neither restarted nor been fenced. */

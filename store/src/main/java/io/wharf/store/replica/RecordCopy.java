@@ -46,6 +46,20 @@ final class RecordCopy {
         });
     }
 
+    /** Removes each unreadable record that {@code completeSource}, which holds every chosen one, has not accepted. */
+    static void discardUnchosenLostValues(Peer self, Peer completeSource) {
+        Differences.findDifferences(
+                self,
+                completeSource,
+                differences -> discardRecords(
+                        self,
+                        differences.stream()
+                                .filter(difference -> !difference.isRemoteHigher())
+                                .map(difference -> self.fetchRecord(difference.key()))
+                                .filter(record -> record.getValueLost() && !record.getValueOmitted())
+                                .toList()));
+    }
+
     private static void discardRecords(Peer self, List<KeyRecord> records) {
         for (List<KeyRecord> batch : Lists.partition(records, KEYS_PER_FETCH)) {
             self.callInGeneration(self.shard()

@@ -47,6 +47,9 @@ final class Rejoin {
             fenceReplicas(Fence.newBuilder()
                     .setExcludedNode(completePeer.get().getState().getExcludedNode()));
             witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsExclusion);
+            if (localReplica.getQueries().hasLostValues()) {
+                RecordCopy.discardUnchosenLostValues(self, sources.getFirst());
+            }
             catchUpAndVote(true);
         } else if (acceptDataLoss
                 && sources.size() == 2
@@ -294,7 +297,9 @@ final class Rejoin {
     }
 
     private void catchUpAndVote(boolean isComplete) {
-        boolean isSynced = copyFromSources();
+        // A source with a lost value has the bad disk. The local claim to be complete then shows that the value is not
+        // chosen.
+        boolean isSynced = copyFromSources() || (isComplete && isComplete(self));
         ShardState.Builder state = createVotingState()
                 .setComplete(isComplete && isSynced)
                 .setSyncedEpoch(isSynced ? fenceEpoch : self.getState().getSyncedEpoch());

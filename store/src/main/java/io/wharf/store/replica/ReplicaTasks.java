@@ -71,7 +71,7 @@ public final class ReplicaTasks {
                     "blobs",
                     new BlobReconciler(shard, proposer, replica, replicas)::reconcileBlobs,
                     this::getMonitorInterval);
-            ValueRepair valueRepair = new ValueRepair(shard, proposer, replicas);
+            ValueRepair valueRepair = new ValueRepair(shard, proposer, replicas, acceptsDataLoss);
             startTask(
                     "values",
                     () -> {

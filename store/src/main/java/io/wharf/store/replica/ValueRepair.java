@@ -4,22 +4,33 @@ import com.google.protobuf.ByteString;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.Value;
 import io.wharf.store.protocol.Proposer;
+import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replaces a replica's records whose values are lost: by a peer's record of the same ballot, or by a later chosen one. */
 final class ValueRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(ValueRepair.class);
+
+    private final BooleanSupplier acceptsDataLoss;
     private final ShardClient shard;
     private final Proposer proposer;
     private final NodeReplicas replicas;
     private final int nodeIndex;
 
-    ValueRepair(ShardClient shard, Proposer proposer, NodeReplicas replicas) {
+    ValueRepair(ShardClient shard, Proposer proposer, NodeReplicas replicas, BooleanSupplier acceptsDataLoss) {
+        this.acceptsDataLoss = acceptsDataLoss;
         this.shard = shard;
         this.proposer = proposer;
         this.replicas = replicas;
@@ -49,6 +60,9 @@ final class ValueRepair {
                 self,
                 page -> page.stream().filter(this::isRepairable).forEach(lost -> copyValue(self, lost, sourceNodes)));
         if (self.status().getVoting()) {
+            if (acceptsDataLoss.getAsBoolean()) {
+                findLostValues(self, page -> page.forEach(lost -> revertIfUnrecoverable(self, lost)));
+            }
             findLostValues(
                     self,
                     page -> page.stream()
@@ -65,11 +79,7 @@ final class ValueRepair {
     /** A ballot has one value, so any copy will do. Nodes that do not answer are removed from {@code sourceNodes}. */
     private void copyValue(Peer self, KeyRecord lost, List<Integer> sourceNodes) {
         for (Iterator<Integer> nodes = sourceNodes.iterator(); nodes.hasNext(); ) {
-            Reply reply = shard.callNode(
-                    nodes.next(),
-                    shard.createRequest()
-                            .setBulkGroup(Peer.BULK_GROUP)
-                            .setFetchRecords(RecordList.newBuilder().addRecords(lost)));
+            Reply reply = shard.callNode(nodes.next(), createFetchRequest(lost));
             if (reply.getCode() != Reply.Code.OK) {
                 nodes.remove();
             } else if (!reply.getRecords(0).getValueLost()
@@ -78,6 +88,34 @@ final class ValueRepair {
                 return;
             }
         }
+    }
+
+    /** If every quorum's highest value is lost, gives the highest ballot the one readable value, or a tombstone. */
+    private void revertIfUnrecoverable(Peer self, KeyRecord lost) {
+        List<KeyRecord> records = shard.getNodes().stream()
+                .map(node -> shard.requireReply(node, createFetchRequest(lost)).getRecords(0))
+                .sorted(Comparator.comparing(KeyRecord::getBallot, Records.BALLOT_ORDER)
+                        .thenComparing(record -> !record.getValueLost()))
+                .toList();
+        if (records.stream().skip(1).allMatch(KeyRecord::getValueLost)) {
+            KeyRecord.Builder reverted = records.getFirst().toBuilder()
+                    .setBallot(records.getLast().getBallot())
+                    .clearValueLost()
+                    .clearValueOmitted();
+            if (!reverted.hasValue()) {
+                reverted.setValue(Value.newBuilder().setDeleted(true).setWriteId(reverted.getBallot()));
+            }
+            installRecord(self, reverted.build());
+            LOG.warn(
+                    "the last write of key {} has no readable copy, and was discarded",
+                    lost.getKey().toStringUtf8());
+        }
+    }
+
+    private Request.Builder createFetchRequest(KeyRecord lost) {
+        return shard.createRequest()
+                .setBulkGroup(Peer.BULK_GROUP)
+                .setFetchRecords(RecordList.newBuilder().addRecords(lost));
     }
 
     private void installRecord(Peer self, KeyRecord record) {

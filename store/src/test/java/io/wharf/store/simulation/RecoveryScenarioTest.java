@@ -273,6 +273,63 @@ class RecoveryScenarioTest {
         assertKeyCount("before-", 10);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "2, 0", "2, 1"})
+    void discardsUnreadableWriteThatTheCompletePeerNeverAccepted(int witnessCount, int lastStartedNode) {
+        startCluster(3, 3, witnessCount);
+        putKeys("key-", 1);
+        crashAndExcludeNode(2);
+        loseValueOfUnfinishedWrite();
+
+        faults.startNode(1 - lastStartedNode);
+        faults.restartNode(lastStartedNode, Duration.ofSeconds(1).toNanos());
+
+        assertFirstValueIsRead();
+        nodes.get(2).emptyDisk();
+        faults.startNode(2);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertFirstValueIsRead();
+    }
+
+    @Test
+    void discardsUnreadableWriteThatAnEmptyPeerMayHaveAcceptedOnlyOnTheOperatorsWord() {
+        startCluster(3, 3, 1);
+        putKeys("key-", 1);
+        advanceTime(Duration.ofSeconds(5));
+        nodes.get(2).emptyDisk();
+        loseValueOfUnfinishedWrite();
+        IntStream.range(0, 3).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(30));
+        runOnStore(store ->
+                assertThatThrownBy(() -> store.getObject("key-0")).isInstanceOf(StoreUnavailableException.class));
+
+        nodes.get(2).acceptDataLoss();
+        faults.restartNode(2, 0);
+
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertFirstValueIsRead();
+    }
+
+    /** Only node 0 accepts a second value of key-0. Nodes 0 and 1 then stop, and all content of node 0 is unreadable. */
+    private void loseValueOfUnfinishedWrite() {
+        network.setRequestListener((host, request) -> {
+            if (host == CLIENT_HOST && request.hasAccept()) {
+                loop.scheduleAction(0, nodes.get(1)::crashNode);
+            }
+        });
+        runOnStore(store -> assertThatThrownBy(() -> store.putObject("key-0", CONTENT.substring(1)))
+                .isInstanceOf(StoreUnavailableException.class));
+        network.setRequestListener((_, _) -> {});
+        nodes.get(0).crashNode();
+        nodes.get(0).getDisk().corruptAllContent();
+        nodes.get(0).salvageDisk();
+    }
+
+    private void assertFirstValueIsRead() {
+        runOnStore(store ->
+                assertThat(store.getObject("key-0").orElseThrow().content()).isEqualTo(CONTENT));
+    }
+
     @Test
     void rejoinsWhilePeerHasAHungDisk() {
         startCluster(3, 3, 1);

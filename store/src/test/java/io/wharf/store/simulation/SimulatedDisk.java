@@ -44,6 +44,10 @@ final class SimulatedDisk implements RowStore, BlobStore {
                 .forEach(unreadableKeys::add);
     }
 
+    void corruptAllContent() {
+        rows.keySet().stream().filter(key -> key.byteAt(0) == CONTENT_ROW_KIND).forEach(unreadableKeys::add);
+    }
+
     /** Removes all records but keeps the states and digests, as the loss of an older write-ahead log can. */
     void removeRecordRows() {
         rows.keySet().removeIf(key -> "BCLPRT".indexOf(key.byteAt(0)) >= 0);

@@ -176,6 +176,12 @@ final class SimulatedNode {
         settings = new Settings(SETTINGS.exclusionTimeout(), SETTINGS.repairInterval(), SETTINGS.purgeInterval(), true);
     }
 
+    /** Applies to the following starts. */
+    void acceptDataLoss() {
+        settings = new Settings(
+                SETTINGS.exclusionTimeout(), SETTINGS.repairInterval(), SETTINGS.purgeInterval(), false, true);
+    }
+
     void emptyDisk() {
         crashNode();
         disk = new SimulatedDisk();
