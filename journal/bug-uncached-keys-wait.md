@@ -9,6 +9,6 @@
 **Fix.** `ReadAdmission` estimates the delay of key searches that miss the cache from their number and the rate at which they end, and refuses new ones during an overload.
 A write statement that has been admitted once continues.
 
-**Cost.** A cold node can now refuse key lookups and writes if over 16 of them have each taken over 2 s for 2 s.
+**Cost.** A cold node can now refuse key lookups and writes if over 16 of them have each taken over 1 s for 2 s.
 
 **Test.** `UncachedKeyOverloadTest`.

@@ -29,6 +29,7 @@ import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.DatabaseState;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -189,6 +190,12 @@ public final class CommitService implements AutoCloseable {
         return node.replicas().getReplicas().values().stream()
                 .<DatabaseSnapshot>map(replica -> replica.getHead().state())
                 .toList();
+    }
+
+    /** Like {@link #listFollowedSnapshots}, for one database. It does not count as a use of the database. */
+    public Optional<DatabaseState> findFollowedState(String databaseId) {
+        return Optional.ofNullable(node.replicas().getReplicas().get(databaseId))
+                .map(replica -> replica.getHead().state());
     }
 
     /** Answers {@link #fetchActivityReport} with the result of {@code reportSupplier}, which may block. */

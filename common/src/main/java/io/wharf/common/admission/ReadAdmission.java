@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Supplier;
 
 /**
  * Admits the small reads that miss a node's caches. They wait in several pools and at the store, so their delay is estimated from the
@@ -13,7 +14,7 @@ import java.util.WeakHashMap;
  */
 public final class ReadAdmission {
     private static final DelayLimits LIMITS =
-            new DelayLimits(16, Duration.ofSeconds(2), Duration.ofSeconds(1), Duration.ZERO, Duration.ofSeconds(1));
+            new DelayLimits(16, Duration.ofSeconds(1), Duration.ofMillis(500), Duration.ZERO, Duration.ofSeconds(1));
 
     private final String resource;
 
@@ -28,18 +29,29 @@ public final class ReadAdmission {
     }
 
     /** Runs {@code read}, or throws 53000 during an overload. Only the first read of a write statement can be refused. */
-    public void runRead(Runnable read) {
+    public <T> T callRead(Supplier<T> read) {
         startRead();
         try {
-            read.run();
+            return read.get();
         } finally {
             endRead();
         }
     }
 
+    /** Like {@link #callRead}, without a result. */
+    public void runRead(Runnable read) {
+        var _ = callRead(() -> {
+            read.run();
+            return true;
+        });
+    }
+
     private synchronized void startRead() {
         Cancellation statement = Cancellation.findCurrent();
-        if (!backlog.tryAdmit(runningCount) && !admittedStatements.contains(statement)) {
+        // Refusals cannot shorten the latency of the store itself, so some reads always run.
+        if (!backlog.tryAdmit(runningCount)
+                && runningCount >= LIMITS.guaranteedWaitingCount()
+                && !admittedStatements.contains(statement)) {
             throw LIMITS.createRefusal(resource);
         }
         if (statement != null) {

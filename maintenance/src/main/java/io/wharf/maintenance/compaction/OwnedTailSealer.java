@@ -8,20 +8,18 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.table.Changes;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.TransactionChanges;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Seals the largest open tail chunks of the databases that this node owns, so that they are flushed before it must refuse writes.
- * The node that flushes a database knows neither the owner's heap nor its other databases.
+ * Seals the largest open tail chunks of the databases that this node owns or follows, so that they are flushed before they fill its heap.
+ * The node that flushes a database knows neither this node's heap nor its other databases.
  */
 public final class OwnedTailSealer {
     private static final Logger LOG = LoggerFactory.getLogger(OwnedTailSealer.class);
@@ -59,12 +57,12 @@ public final class OwnedTailSealer {
 
     /** Returns the largest first. */
     private static List<OpenTail> listOpenTails(CommitService commitService) {
-        Set<String> ownedIds = commitService.getOwnedVersions().keySet();
+
         List<OpenTail> tails = new ArrayList<>();
         for (DatabaseRecord record : commitService.getTopology().getLiveDatabases()) {
-            if (ownedIds.contains(record.id())) {
+            DatabaseState state = commitService.findFollowedState(record.id()).orElse(null);
+            if (state != null) {
                 Database database = commitService.getDatabase(record);
-                DatabaseState state = database.peekState(0, Duration.ZERO);
                 for (RelationDefinition relation : state.getCatalog().getRelations()) {
                     if (state.getTailBytes(relation.id()) > 0) {
                         tails.add(new OpenTail(

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.HeapBudget;
+import io.wharf.common.admission.ReadAdmission;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
@@ -41,6 +42,8 @@ public final class ColumnCache implements AutoCloseable {
     private final ColumnStorage storage;
     private final ColumnEvictor evictor;
     private final LoaderPools pools = new LoaderPools();
+    private final ReadAdmission lookupAdmission = new ReadAdmission("rows that are not cached");
+    private final ReadAdmission loadAdmission = new ReadAdmission("columns that are not cached");
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("column-sweeper").daemon().factory());
     private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
@@ -84,6 +87,14 @@ public final class ColumnCache implements AutoCloseable {
 
     LoaderPools getPools() {
         return pools;
+    }
+
+    ReadAdmission getLookupAdmission() {
+        return lookupAdmission;
+    }
+
+    ReadAdmission getLoadAdmission() {
+        return loadAdmission;
     }
 
     DataFileCache getFiles() {

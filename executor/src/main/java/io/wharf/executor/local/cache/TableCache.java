@@ -79,7 +79,7 @@ public final class TableCache {
         usage.recordScan(uses, demand.clockSeconds());
         // Only a loaded column shows whether it needs a range index, so a second pass builds those.
         for (int pass = 0; pass < 2 && !coldFiles.isEmpty(); pass++) {
-            awaitLoad(coldFiles, uses, cancellation);
+            cache.getLoadAdmission().runRead(() -> awaitLoad(coldFiles, uses, cancellation));
             coldFiles.removeIf(file -> file.recordDemand(demand));
         }
     }
@@ -101,7 +101,7 @@ public final class TableCache {
         return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand)
                         .isEmpty()
                 ? found
-                : coldLookups.readRows(found, demand, cancellation);
+                : cache.getLookupAdmission().callRead(() -> coldLookups.readRows(found, demand, cancellation));
     }
 
     /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */

@@ -162,7 +162,9 @@ record SummaryRequest(
             return update.answerQuery();
         } catch (WharfException | FallbackException failure) {
             execution.getContext().cancellation().throwIfCancelled();
-            if (failure instanceof FallbackException fallback && !fallback.isCostLimit()) {
+            if ((failure instanceof FallbackException fallback && !fallback.isCostLimit())
+                    || (failure instanceof WharfException error
+                            && error.getRetryAfter().isPositive())) {
                 throw failure;
             }
             // A summary also evaluates rows outside this query's window, so only a scan can report the query's error.
