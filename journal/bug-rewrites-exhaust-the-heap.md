@@ -11,7 +11,8 @@
 - 207 MB were copies made for encoding: the column, its pages, and compressed pages in arrays of the uncompressed size.
 
 **Fix.** A rewrite keeps its pin and inputs, but not the snapshot. A settled snapshot with a large tail is dropped once a compaction is due. Large arrays grow by a quarter. A page
-is freed once it is compressed, compressed pages are trimmed, and the row groups that are being encoded have a memory limit.
+is freed once it is compressed, compressed pages are trimmed, and the row groups that are being encoded have a memory limit. The largest of about 40 samples of the live heap
+fell from 555 MB to 349 MB.
 
 **Cost.** More copying while a vector grows beyond 4 MiB, and less parallel encoding of wide rows on small heaps. Not measured.
 

@@ -6,9 +6,19 @@
 
 **Cause.** No admission control saw these reads. Their sessions are parked, so they do not wait for a core, and they have not reached the commit queue.
 
-**Fix.** `ReadAdmission` estimates the delay of key searches that miss the cache from their number and the rate at which they end, and refuses new ones during an overload.
-A write statement that has been admitted once continues.
+**Fix.** `ReadAdmission` estimates the delay of key searches and row lookups that miss the cache from their number and the rate at which they end, and refuses new ones during an overload.
+A write statement that has been admitted once continues. Waits for column loads have an admission of their own.
+
+With a cache of 5 MB and 120 writers of 300 uuid keys, the median insert then took 0.7 s and the median update 3.3 s, and refusals took under 0.4 s. The first burst is
+admitted whole, and its updates took up to 35 s. Another group's commits took at most 0.5 s. The machine had a load average of up to 127.
+
+**Failed attempts.** With only key searches admitted, updates waited for rows instead, for up to 18 s. With separate admissions for keys and rows, updates were refused
+after 25 s of work.
+
+**Still open.** A new node with too little CPU for its dashboards can stay overloaded while the load lasts. With 4 configured processors on 1 shared core, it fell to 3 answers a second,
+and refused with 53000. Thread dumps show direct scans where a warm node uses summaries. The probable cause is that a summary is only worth building for a frequent query, and
+refused queries do not count. No fix was tried.
 
 **Cost.** A cold node can now refuse key lookups and writes if over 16 of them have each taken over 1 s for 2 s.
 
-**Test.** `UncachedKeyOverloadTest`.
+**Test.** `UncachedKeyOverloadTest`, `ColdColumnOverloadTest`.

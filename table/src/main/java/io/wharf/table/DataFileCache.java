@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.common.admission.ReadAdmission;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -33,6 +34,9 @@ public interface DataFileCache {
     boolean isCached(DataFile file);
 
     long getCapacityBytes();
+
+    /** Returns the admission for lookups of uncached rows. Searches of uncached key indexes share it. */
+    ReadAdmission getLookupAdmission();
 
     /** Evicts files if the disk is nearly full. */
     void releaseDiskSpace();

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.common.admission.ReadAdmission;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -47,6 +48,11 @@ final class ParquetFileCache implements DataFileCache {
     @Override
     public long getCapacityBytes() {
         return storage.getOptions().cacheCapacityBytes();
+    }
+
+    @Override
+    public ReadAdmission getLookupAdmission() {
+        return storage.getLookupAdmission();
     }
 
     @Override

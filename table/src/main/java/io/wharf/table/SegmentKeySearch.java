@@ -64,7 +64,7 @@ final class SegmentKeySearch {
     /** Throws 53000 if it needs uncached key indexes, and the node cannot keep up with such reads. */
     void finishSearch() {
         if (storage != null && deferredFiles.stream().anyMatch(this::hasPendingKey)) {
-            storage.getIndexReadAdmission().runRead(this::searchDeferredFiles);
+            storage.getLookupAdmission().runRead(this::searchDeferredFiles);
         }
         // A shared filter would not have excluded the keys that another segment has.
         for (UnfilteredSearch search : unfilteredSearches) {

@@ -80,7 +80,7 @@ public final class TableStorage implements AutoCloseable {
     private final RangeCache rangeCache;
     private final DownloadPolicy downloadPolicy;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
-    private final ReadAdmission indexReadAdmission = new ReadAdmission("key indexes that are not cached");
+    private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
     private final DataFileCache fileCache = new ParquetFileCache(this);
     private final WorkerPool computeWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
@@ -212,8 +212,8 @@ public final class TableStorage implements AutoCloseable {
         return transferWorkers;
     }
 
-    ReadAdmission getIndexReadAdmission() {
-        return indexReadAdmission;
+    ReadAdmission getLookupAdmission() {
+        return lookupAdmission;
     }
 
     WorkerPool getIndexReaders() {

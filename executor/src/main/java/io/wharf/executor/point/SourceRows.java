@@ -70,7 +70,10 @@ public final class SourceRows {
     public void prefetchTargets(DatabaseState state, ExecutionContext context) {
         TargetReader reader = program.findTargetReader();
         if (reader != null && prefetched == null) {
-            prefetched = new Prefetched(state, reader.readRows(reader.selectKeys(source), context));
+            prefetched = new Prefetched(
+                    state,
+                    context.cancellation()
+                            .runWithCancellableWaits(() -> reader.readRows(reader.selectKeys(source), context)));
         }
     }
 

@@ -42,7 +42,6 @@ public final class ColumnCache implements AutoCloseable {
     private final ColumnStorage storage;
     private final ColumnEvictor evictor;
     private final LoaderPools pools = new LoaderPools();
-    private final ReadAdmission lookupAdmission = new ReadAdmission("rows that are not cached");
     private final ReadAdmission loadAdmission = new ReadAdmission("columns that are not cached");
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("column-sweeper").daemon().factory());
@@ -87,10 +86,6 @@ public final class ColumnCache implements AutoCloseable {
 
     LoaderPools getPools() {
         return pools;
-    }
-
-    ReadAdmission getLookupAdmission() {
-        return lookupAdmission;
     }
 
     ReadAdmission getLoadAdmission() {

@@ -101,7 +101,9 @@ public final class TableCache {
         return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand)
                         .isEmpty()
                 ? found
-                : cache.getLookupAdmission().callRead(() -> coldLookups.readRows(found, demand, cancellation));
+                : cache.getFiles()
+                        .getLookupAdmission()
+                        .callRead(() -> coldLookups.readRows(found, demand, cancellation));
     }
 
     /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
