@@ -11,6 +11,9 @@ were stored, and the role never existed.
 The decision is a compare-and-swap on one entry of the database's access lists, so it survives the trimming of the log, and needs no new
 kind of schema change. A backup takes the pending policy if its snapshot has the decision.
 
+The first version missed a string whose only write is a final point write, which the combiner committed on its own. A model-run tester showed that
+with two sessions that created the same role. A statement on roles or databases now disables combining for its transaction.
+
 **Rejected.** Refusing such strings would break setup scripts, the manual's own example and `DROP OWNED BY r; DROP ROLE r`. No order of the two
 writes is safe for both grants and revocations. The outcome of a transaction id can stay unknown, which would block all later changes of roles.
 

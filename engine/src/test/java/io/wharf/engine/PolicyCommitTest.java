@@ -66,6 +66,18 @@ class PolicyCommitTest extends AccessTestBase {
     }
 
     @Test
+    void finalPointWriteCommitsOnlyWithRoles() {
+        remote.executeWithoutSync(expandNames("CREATE ROLE :third"));
+        cluster.beforePut = key -> {
+            if (key.equals(POLICY_KEY)) {
+                throw new StoreUnavailableException("injected outage", null);
+            }
+        };
+        remote.expectError("INSERT INTO accounts VALUES (3, 3)", "57P03");
+        assertThat(readAccounts()).hasSize(2);
+    }
+
+    @Test
     void conflictOfRowsLeavesRolesUnchanged() {
         remote.executeWithoutSync(expandNames("CREATE ROLE :third"));
         remote.executeWithoutSync("INSERT INTO accounts VALUES (3, 3)");

@@ -150,6 +150,11 @@ final class ClientConnection implements SessionClient {
         getHandler().closeNamedPortal(name);
     }
 
+    @Override
+    public Runnable createRollbackAction() {
+        return getHandler().createRollbackAction();
+    }
+
     private QueryHandler getHandler() {
         return Objects.requireNonNull(handler);
     }

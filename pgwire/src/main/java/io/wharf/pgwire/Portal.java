@@ -61,6 +61,7 @@ final class Portal implements SessionClient.NamedPortal, AutoCloseable {
     private @Nullable RowStream rows;
     private RowBatch batch = EMPTY_BATCH;
     private int nextRowIndex;
+    private long bindNumber;
     private boolean describesOnStart;
     private boolean deferred;
     private @Nullable WharfException startError;
@@ -79,6 +80,14 @@ final class Portal implements SessionClient.NamedPortal, AutoCloseable {
         Portal portal = new Portal(statement, List.of(), FormatCodes.ALL_TEXT);
         portal.describesOnStart = true;
         return portal;
+    }
+
+    long getBindNumber() {
+        return bindNumber;
+    }
+
+    void setBindNumber(long number) {
+        bindNumber = number;
     }
 
     boolean isStarted() {

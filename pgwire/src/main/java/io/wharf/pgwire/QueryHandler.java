@@ -53,6 +53,8 @@ final class QueryHandler implements AutoCloseable {
     /** The bound queries that have had no Execute. They must not see the effect of a later statement. */
     private final Set<Portal> unstartedQueries = new LinkedHashSet<>();
 
+    private long bindCount;
+
     QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer, HeapAccount messageAccount) {
         this.session = session;
         this.reader = reader;
@@ -205,6 +207,7 @@ final class QueryHandler implements AutoCloseable {
             throw new WharfException(SqlState.DUPLICATE_CURSOR, "portal \"" + portalName + "\" already exists");
         }
         Portal portal = new Portal(statement, parameters, resultFormats);
+        portal.setBindNumber(++bindCount);
         portals.addObject(
                 portalName,
                 portal,
@@ -318,6 +321,11 @@ final class QueryHandler implements AutoCloseable {
     @Nullable
     Portal findPortal(String name) {
         return portals.findObject(name);
+    }
+
+    Runnable createRollbackAction() {
+        long earlierBindCount = bindCount;
+        return () -> portals.removeObjects(name -> getPortal(name).getBindNumber() > earlierBindCount);
     }
 
     void closeNamedPortal(@Nullable String name) {

@@ -88,6 +88,19 @@ class ExtendedProtocolTest {
     }
 
     @Test
+    void rollbackToSavepointClosesOnlyLaterPortals() throws IOException {
+        assertThat(sendQuery("BEGIN")).endsWith("Z T");
+        client.addPortal("earlier", "SELECT 1");
+        assertThat(sendQuery("SAVEPOINT s")).endsWith("Z T");
+        client.addPortal("later", "SELECT 2")
+                .addPortal("", "ROLLBACK TO s")
+                .addMessage('E', "", 0)
+                .addMessage('E', "earlier", 0)
+                .addMessage('E', "later", 0);
+        assertThat(sendSync()).endsWith("C ROLLBACK", "D 1", "C SELECT 1", "E 34000", "Z E");
+    }
+
+    @Test
     void printsReturnedRowsInLocalTimeZone() throws IOException {
         assertThat(
                         sendQuery(

@@ -46,6 +46,11 @@ public interface SessionClient {
     /** Closes the named portal, or all of them if {@code name} is null. */
     default void closePortal(@Nullable String name) {}
 
+    /** Returns the action that closes the portals which are bound after this call. */
+    default Runnable createRollbackAction() {
+        return () -> {};
+    }
+
     /** Forgets the named prepared statement, or all of them if {@code name} is null. */
     void deallocateStatement(@Nullable String name);
 

@@ -85,6 +85,7 @@ final class ClusterCommands {
             session.transactions.rejectBlock(commandTag);
         }
         session.transactions.requireWritable(commandTag);
+        session.transactions.getTransaction().disableCombining();
         action.run();
         return commandTag;
     }

@@ -194,7 +194,11 @@ final class SessionState implements TransactionManager.Listener {
     @Override
     public Runnable createRollbackAction() {
         long cursorCount = cursors.getDeclaredCount();
-        return () -> cursors.closeCursorsAfter(cursorCount);
+        Runnable closeLaterPortals = client.createRollbackAction();
+        return () -> {
+            closeLaterPortals.run();
+            cursors.closeCursorsAfter(cursorCount);
+        };
     }
 
     @Override
@@ -219,7 +223,25 @@ final class SessionState implements TransactionManager.Listener {
         } else {
             commitToSharedCatalog(policies::commitChanges);
         }
-        databaseChanges.forEach(this::commitToSharedCatalog);
+        commitDatabaseChanges();
+    }
+
+    /** Once a part of the transaction may have committed, the failure of one change does not omit the others. */
+    private void commitDatabaseChanges() {
+        WharfException firstError = null;
+        for (Runnable change : databaseChanges) {
+            try {
+                commitToSharedCatalog(change);
+            } catch (WharfException e) {
+                if (!database.mayHaveCommitted()) {
+                    throw e;
+                }
+                firstError = firstError == null ? e : firstError;
+            }
+        }
+        if (firstError != null) {
+            throw firstError;
+        }
     }
 
     private void commitWithPolicy(Transaction transaction) {

@@ -66,6 +66,7 @@ public final class Transaction {
     private int openStreamCount;
     private int writeCount;
     private boolean triedCombining;
+    private boolean combiningDisabled;
     private boolean snapshotReused;
     private boolean snapshotFixed;
     private boolean stagedOnlyAccessEdits = true;
@@ -147,6 +148,11 @@ public final class Transaction {
     /** Makes a conflict error 40001, instead of a reason to catch up. {@code reason} completes "The transaction ...". */
     public void disableCatchUp(String reason) {
         log.disableLog(reason);
+    }
+
+    /** Keeps a last point write from committing by itself, before the changes to the shared catalog. */
+    public void disableCombining() {
+        combiningDisabled = true;
     }
 
     /** From now on, a conflict of an update or delete by key, or of DDL, is error 40001. */
@@ -455,7 +461,8 @@ public final class Transaction {
     }
 
     private boolean isCombinable(List<WriteStatement> statements) {
-        return log.hasOnlyWrites()
+        return !combiningDisabled
+                && log.hasOnlyWrites()
                 && isolationLevel != IsolationLevel.SERIALIZABLE
                 && WriteCombiners.canCombine(statements);
     }
