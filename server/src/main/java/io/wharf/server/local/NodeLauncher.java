@@ -1,5 +1,6 @@
 package io.wharf.server.local;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import io.wharf.server.UsageException;
@@ -49,7 +50,8 @@ final class NodeLauncher {
 
     /**
      * Starts those of {@code nodes} that are not running, and waits until each has one of {@code readyStates}. A storage node
-     * may take long to verify its disk, or be too full to catch up, so it need not be up if the compute nodes serve.
+     * may take long to verify its disk, or be too full to catch up, so it need not be up if the compute nodes serve. If only one storage
+     * node or witness exits, its error is thrown once the others are ready, and they keep running.
      */
     void startNodes(List<LocalNode> nodes, Set<NodeState> readyStates) throws IOException {
         List<LocalNode> stoppedNodes = new ArrayList<>();
@@ -71,6 +73,7 @@ final class NodeLauncher {
                                 || (System.nanoTime() - recoveryDeadlineNanos > 0
                                         && isRecoveringInServingCluster(node, nodes)),
                         START_TIMEOUT)) {
+                    checkNoExit(processes, "");
                     throw createStartError(node, "was not ready after " + START_TIMEOUT.toSeconds() + " s");
                 }
             }
@@ -78,17 +81,29 @@ final class NodeLauncher {
             processes.values().forEach(Process::destroyForcibly);
             throw exception;
         }
+        checkNoExit(processes, ", and the other nodes keep running");
     }
 
     private boolean isReady(LocalNode node, Set<NodeState> readyStates, Map<LocalNode, Process> processes)
             throws IOException {
+        List<LocalNode> exitedNodes = List.copyOf(
+                Maps.filterValues(processes, process -> !process.isAlive()).keySet());
+        if (exitedNodes.size() > 1
+                || exitedNodes.stream().anyMatch(LocalNode::isCompute)
+                || processes.keySet().stream().noneMatch(LocalNode::isCompute)) {
+            checkNoExit(processes, "");
+        }
+        return exitedNodes.contains(node)
+                || readyStates.contains(MonitoringServer.probeState(node.host(), node.httpPort()));
+    }
+
+    private void checkNoExit(Map<LocalNode, Process> processes, String messageSuffix) throws IOException {
         for (Map.Entry<LocalNode, Process> entry : processes.entrySet()) {
             if (!entry.getValue().isAlive()) {
                 throw createStartError(
-                        entry.getKey(), "exited with code " + entry.getValue().exitValue());
+                        entry.getKey(), "exited with code " + entry.getValue().exitValue() + messageSuffix);
             }
         }
-        return readyStates.contains(MonitoringServer.probeState(node.host(), node.httpPort()));
     }
 
     private static boolean isRecoveringInServingCluster(LocalNode node, List<LocalNode> nodes) {
