@@ -69,7 +69,10 @@ final class OutcomeResolver {
         while (true) {
             Optional<Resolution> resolution;
             try {
-                resolution = resolveFromLog(replica, id);
+                // The log may be trimmed before there is a barrier, so it is searched as it grows.
+                resolution = resolveFromLog(replica, id)
+                        .or(() -> Optional.of(searchKnownVersions(replica, id))
+                                .filter(found -> found.outcome() == TransactionOutcome.COMMITTED));
             } catch (RuntimeException e) {
                 LOG.debug("asking a peer to resolve transaction {}", id, e);
                 resolution = resolveThroughPeer(replica.getDatabaseId(), id);
@@ -101,7 +104,8 @@ final class OutcomeResolver {
         return Optional.ofNullable(topology.databases().get(databaseId))
                 .flatMap(database -> topology.findHolder(database.lease()))
                 .flatMap(owner -> topology.getWatchers(owner).stream()
-                        .filter(peer -> !peer.equals(node.membership().getNode()))
+                        .filter(peer -> !peer.equals(node.membership().getNode())
+                                && node.peers().awaitResponse(peer))
                         .flatMap(peer -> fetchResolution(peer, databaseId, id).stream())
                         .findFirst());
     }

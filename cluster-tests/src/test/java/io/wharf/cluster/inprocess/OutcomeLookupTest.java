@@ -10,6 +10,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,22 @@ class OutcomeLookupTest extends InProcessCluster {
         var _ = failWithUnknownOutcome();
 
         waitUntil(() -> listKeys(openLog(atOwner).getOutcomePrefix()).size() == 1);
+    }
+
+    @Test
+    void acknowledgesACommitFromTheLogWhileItsOwnerIsUnreachable() {
+        setOptions(
+                createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(2), Duration.ofMinutes(1)));
+        CounterTable counters = startNode("dev-0").openCounters(DATABASE);
+        network.injectOnce("dev-0", call -> {
+            network.isolateNode("dev-0");
+            return call.get().thenCompose(_ -> FaultyNetwork.createLostConnection());
+        });
+
+        CompletableFuture<Long> commit = runInBackground(() -> counters.putCounter(1, 1));
+
+        waitUntil(commit::isDone);
+        assertThat(getResult(commit)).isEqualTo(atOwner.readVersion());
     }
 
     @Test
