@@ -157,9 +157,9 @@ final class Scheduler {
         recordTrace("pausing " + process.name + " until " + process.pausedUntilNanos / 1e9);
     }
 
-    /** Occasionally suspends the running thread or its whole process. */
+    /** Occasionally suspends the running thread or its whole process. An event outside any thread cannot be suspended. */
     void offerPreemption() {
-        if (!injectsFaults || --preemptionDistance > 0) {
+        if (!injectsFaults || Thread.currentThread().equals(carrier) || --preemptionDistance > 0) {
             return;
         }
         preemptionDistance = random.nextInt(MAX_PREEMPTION_DISTANCE);
