@@ -92,7 +92,8 @@ public final class CommitService implements AutoCloseable {
                 new AtomicLong(new SecureRandom().nextLong()));
         this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners, environment);
         this.tasks = new NodeTasks(catalog, node);
-        FailureDetector failureDetector = new FailureDetector(catalog, membership, peers, environment, executor);
+        FailureDetector failureDetector = new FailureDetector(
+                catalog, membership, peers, leaseTransfers::preloadDatabases, environment, executor);
         peers.addListener(new PushReceiver(replicas, subscriptions, relay, prefetcher, membership, peers, environment));
         membership.addListener(owners::reconcileOwners);
         membership.addListener(

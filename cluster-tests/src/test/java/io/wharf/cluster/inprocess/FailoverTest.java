@@ -59,6 +59,21 @@ class FailoverTest extends InProcessCluster {
     }
 
     @Test
+    void aSlowOwnerKeepsItsLeasesUntilItsSuccessorHasReadTheLogs() {
+        setOptions(createOptions(TIMEOUT, Duration.ofHours(1), TIMEOUT, TIMEOUT));
+        owner = startNode("ingest-0");
+        counters = owner.createCounters(DATABASE);
+        Gate replay = startNode("etl-0").store.pauseBefore(Operation.READ, "/manifests/");
+        delayLargeWrites(owner, new AtomicInteger());
+
+        commitFor(Duration.ofSeconds(6));
+        assertThat(readLease(DATABASE).epoch()).isEqualTo(1);
+
+        replay.openGate();
+        waitUntil(() -> commitAndReadLease().nodeId().equals("etl-0"));
+    }
+
+    @Test
     void keepsTheOwnerWhenStorageIsSlowForAllNodes() {
         startNodes(createOptions(TIMEOUT, Duration.ZERO, TIMEOUT, TIMEOUT));
         Lease lease = readLease(DATABASE);

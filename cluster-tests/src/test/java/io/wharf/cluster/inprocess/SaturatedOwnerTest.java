@@ -2,9 +2,14 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.common.SqlState;
+import io.wharf.common.rpc.RpcClient;
 import io.wharf.common.rpc.RpcException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,6 +18,36 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SaturatedOwnerTest extends InProcessCluster {
+    @Test
+    @KnownIssue(failurePattern = "CANNOT_CONNECT_NOW")
+    void anOwnerThatAnswersPingsTooLateIsOverloaded() {
+        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(2), TIMEOUT));
+        InProcessNode owner = startNode("ingest-0");
+        owner.createCounters(DATABASE);
+        CounterTable counters = startNode("etl-0").openCounters(DATABASE);
+        // A handler occupies the owner's only RPC thread, as a lack of CPU time would.
+        Gate handler = new Gate();
+        owner.service.getServer().registerHandler(100, (_, request) -> {
+            handler.passGate();
+            return CompletableFuture.completedFuture(request);
+        });
+        try (RpcClient client = owner.service
+                .getEnvironment()
+                .transport()
+                .createClient(new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(),
+                        owner.service.getNode().address().rpcPort()))) {
+            var _ = client.callMethod(100, ByteString.EMPTY, TIMEOUT);
+            try {
+                handler.awaitArrival();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> counters.putCounter(1, 1));
+            } finally {
+                handler.openGate();
+            }
+        }
+    }
+
     @Test
     void anOwnerThatCommitsButAnswersLateIsOverloaded() {
         setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(4), TIMEOUT));

@@ -30,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,6 +75,10 @@ public final class FailureDetector {
         /** The consecutive ping responses that reported a write probe far slower than this node's. */
         int slowReportCount;
 
+        /** This node's replay of the slow node's logs. */
+        @Nullable
+        CompletableFuture<?> preload;
+
         final AtomicReference<@Nullable PingResponse> unreadResponse = new AtomicReference<>();
 
         /** How long the heartbeat has been unchanged, without the time in which storage may have been down. */
@@ -117,6 +122,7 @@ public final class FailureDetector {
     private final Catalog catalog;
     private final Membership membership;
     private final Peers peers;
+    private final Consumer<NodeRecord> databasePreloader;
     private final CommitOptions options;
     private final Ticker ticker;
     private final ClusterClock clock;
@@ -131,7 +137,13 @@ public final class FailureDetector {
     private long watchAllUntilNanos;
 
     public FailureDetector(
-            Catalog catalog, Membership membership, Peers peers, CommitEnvironment environment, Executor executor) {
+            Catalog catalog,
+            Membership membership,
+            Peers peers,
+            Consumer<NodeRecord> databasePreloader,
+            CommitEnvironment environment,
+            Executor executor) {
+        this.databasePreloader = databasePreloader;
         this.executor = executor;
         this.catalog = catalog;
         this.membership = membership;
@@ -297,7 +309,15 @@ public final class FailureDetector {
         }
         compareWriteSpeed(node, watch);
         if (watch.slowReportCount >= MIN_SLOW_REPORT_COUNT + SLOW_REPORTS_PER_RANK * rank) {
-            return Optional.of(Failure.SLOW_WRITES);
+            // A slow owner still commits, so it keeps its leases during the replay.
+            if (watch.preload == null) {
+                watch.preload = CompletableFuture.runAsync(() -> databasePreloader.accept(node), executor);
+            }
+            if (watch.preload.isDone()) {
+                return Optional.of(Failure.SLOW_WRITES);
+            }
+        } else if (watch.preload != null && watch.preload.isDone()) {
+            watch.preload = null;
         }
         long timeoutNanos = options.failureTimeout().toNanos() + rankDelayNanos;
         if (watch.unchangedNanos >= timeoutNanos) {

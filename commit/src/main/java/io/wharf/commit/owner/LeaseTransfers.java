@@ -103,6 +103,13 @@ public final class LeaseTransfers {
                 .toList());
     }
 
+    /** Reads the logs of the databases of {@code holder}, so that a takeover needs only the fences. */
+    public void preloadDatabases(NodeRecord holder) {
+        membership.getTopology().getLiveDatabases().stream()
+                .filter(database -> database.lease().isHeldBy(holder))
+                .forEach(database -> replicas.openReplica(database.id()).confirmHead());
+    }
+
     /** Stops taking leases, and waits a bounded time while the first watcher takes this node's. Some may remain. */
     public void handOverLeases() {
         leaving = true;
