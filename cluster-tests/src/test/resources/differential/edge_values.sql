@@ -45,3 +45,12 @@ SELECT ('{a}' || chr(12288))::text[];
 SELECT (chr(1) || '1')::int;
 SELECT ('1.5' || chr(31))::numeric;
 SELECT (chr(11) || 'true' || chr(12))::boolean;
+-- Equal values can have different forms.
+CREATE TABLE forms (id int, zero float8, one numeric, span interval);
+INSERT INTO forms VALUES (1, 0, 1.0, '1 mon'), (2, '-0', 1.00, '30 days'), (3, 1, 1, '1 day');
+SELECT a.id, b.id FROM forms a JOIN forms b ON a.zero = b.zero WHERE a.zero::text = '0';
+SELECT a.id, b.id FROM forms a LEFT JOIN forms b ON a.zero = b.zero WHERE length(a.zero::text) = 2;
+SELECT a.id, b.id, b.span FROM forms a JOIN forms b ON a.span = b.span WHERE timestamp '2020-01-01' + a.span = '2020-02-01';
+SELECT max(ARRAY[one, id]), min(ARRAY[one, id]), max(DISTINCT ARRAY[one, id]), min(CASE WHEN id > 1 THEN ARRAY[one, id] END) FROM forms;
+SELECT id, min(ARRAY[one, id]) OVER (ORDER BY id), max(ARRAY[nullif(id, 2)::numeric(5,1)]) OVER (ORDER BY id) FROM forms;
+SELECT max(ARRAY[document]) FROM sales; -- refused

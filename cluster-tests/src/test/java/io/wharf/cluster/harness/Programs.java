@@ -62,7 +62,13 @@ public final class Programs {
     }
 
     public static Result runWharf(List<String> arguments) {
-        return runProcess(prepareWharf(arguments), "");
+        return runWharf(arguments, Map.of());
+    }
+
+    public static Result runWharf(List<String> arguments, Map<String, String> environment) {
+        ProcessBuilder builder = prepareWharf(arguments);
+        builder.environment().putAll(environment);
+        return runProcess(builder, "");
     }
 
     /** Prepares {@code bin/wharf} to run on the classes of this build. */

@@ -172,12 +172,13 @@ final class ComparisonPrinter {
             boolean hasConstant = narrowed.stream().anyMatch(Expression.Constant.class::isInstance);
             boolean hasInfinity = narrowed.stream().anyMatch(ComparisonPrinter::isInfiniteDateTime);
             return narrowed.stream()
-                    .map(operand -> (hasConstant && isInvertible(operand))
-                                    || (hasInfinity
-                                            && (operand instanceof Expression.Cast
-                                                    || operand instanceof Expression.Call))
-                            ? hideFromOptimizer(expressions.printExpression(operand))
-                            : expressions.printExpression(operand))
+                    .map(operand ->
+                            (hasConstant ? isInvertible(operand) : hasDistinguishableEqualValues(operand.type()))
+                                            || (hasInfinity
+                                                    && (operand instanceof Expression.Cast
+                                                            || operand instanceof Expression.Call))
+                                    ? hideFromOptimizer(expressions.printExpression(operand))
+                                    : expressions.printExpression(operand))
                     .toList();
         }
         boolean clampsOperand = narrowed.stream()
@@ -194,6 +195,11 @@ final class ComparisonPrinter {
                         : new Expression.Cast(keyType, operand, CastContext.IMPLICIT))
                 .map(operand -> ExpressionPrinter.printKey(expressions.printExpression(operand), keyType))
                 .toList();
+    }
+
+    /** DuckDB copies a condition on one column to each column that equals it, although it can tell 0 from -0, or 1 day from 24 hours. */
+    private static boolean hasDistinguishableEqualValues(SqlType type) {
+        return type.kind() == TypeKind.REAL || type.kind() == TypeKind.DOUBLE || type.kind() == TypeKind.INTERVAL;
     }
 
     /** Returns whether {@code operands} are numbers that no one DECIMAL holds. DuckDB would round them, or overflow. */

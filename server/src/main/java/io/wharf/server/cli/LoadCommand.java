@@ -88,12 +88,28 @@ final class LoadCommand implements Callable<Integer> {
             } finally {
                 printProgress("");
             }
-            connection.commit();
+            commitLoad(connection);
             System.out.printf("Loaded %,d rows into %s.%n", rowCount, table);
             if (loader.getSkippedRowCount() > 0) {
                 System.err.printf("Skipped %,d title lines and empty rows.%n", loader.getSkippedRowCount());
             }
             return 0;
+        }
+    }
+
+    private void commitLoad(Connection connection) throws SQLException {
+        try {
+            connection.commit();
+        } catch (SQLException error) {
+            String sqlState = String.valueOf(error.getSQLState());
+            if (!sqlState.startsWith("08") && !sqlState.equals("57P01") && !sqlState.equals("40003")) {
+                throw error;
+            }
+            throw new SQLException(
+                    "the rows may have been loaded, so check the table %s before you repeat the command: %s"
+                            .formatted(table, error.getMessage()),
+                    "40003",
+                    error);
         }
     }
 

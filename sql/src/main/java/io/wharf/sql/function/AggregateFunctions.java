@@ -29,9 +29,11 @@ final class AggregateFunctions {
         defineNative(registry.define("count(any) -> int8"), COUNT.sqlTemplate(), SqlType.BIGINT);
         defineNative(registry.define("grouping(any...) -> int4"), "grouping({key*})", SqlType.INTEGER);
         for (String name : List.of("min", "max")) {
-            defineSameType(
-                    registry.define(name + "(T) -> T for T in " + ORDERED_TYPES, name + "(anyarray) -> anyarray"),
-                    name + "({0})");
+            defineSameType(registry.define(name + "(T) -> T for T in " + ORDERED_TYPES), name + "({0})");
+            registry.define(name + "(anyarray) -> anyarray")
+                    .withResultType(site -> site.getType(0))
+                    .withParts(site -> List.of(new Part(printArrayExtremum(name, site.getType(0)), site.getType(0))))
+                    .withSql("{0}");
             defineSameType(registry.define("wharf_" + name + "(anyelement) -> anyelement"), name + "({0})");
         }
         defineSameType(registry.define("any_value(anyelement) -> anyelement"), "any_value({0})");
@@ -58,6 +60,15 @@ final class AggregateFunctions {
     }
 
     /** Defines an aggregate that is one native call with the type of its first argument. */
+    private static String printArrayExtremum(String name, SqlType arrayType) {
+        return switch (Objects.requireNonNull(arrayType.elementType()).kind()) {
+            case JSON, JSONB -> throw WharfException.createUnsupported("ordering of JSON values");
+            // The display scale of one element must not take precedence over the next element.
+            case NUMERIC -> "arg_" + name + "({0}, {key0})";
+            default -> name + "({0})";
+        };
+    }
+
     static void defineSameType(Definition definition, String template) {
         definition
                 .withResultType(site -> site.getType(0))
