@@ -9,6 +9,7 @@ Found by a model-run tester of clients, who read the binder and compared the res
 | `NULLIF` of `char(n)` and `text` | The result stayed `char(n)`, with its padding | It is `text` |
 | `greatest` and `least` of `jsonb` | They compared the text | 0A000, as for any other ordering of `jsonb` |
 
-Marking the fields of `(a, b) IS NULL` was wrong: PostgreSQL does match those with keys. The fixes cost nothing in other queries.
+Marking the fields of `(a, b) IS NULL` was wrong: PostgreSQL does match those with keys. A model-run tester of the fixes found that a percentile with `FILTER` and a computed fraction
+then got 42803, because the filter also guarded the fraction. It no longer does. The fixes cost nothing in other queries.
 
 **Test.** `edge_values.sql`, which `DifferentialTest` compares with PostgreSQL.

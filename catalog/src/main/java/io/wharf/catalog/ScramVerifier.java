@@ -5,6 +5,8 @@ import com.google.protobuf.ByteString;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Optional;
@@ -41,17 +43,31 @@ public record ScramVerifier(ByteString salt, int iterationCount, ByteString stor
 
     /** Derives a verifier with a random salt, as PostgreSQL does by default. */
     public static ScramVerifier createFromPassword(String password) {
+        if (isEmptyAfterNormalization(password)) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "the password is empty, or has only characters that SASLprep removes");
+        }
         return deriveVerifier(password, ScramFunctions.salt(SALT_BYTES, new SecureRandom()), ITERATION_COUNT);
     }
 
     /** Checks a password that a client has sent as text. An empty one never matches. */
     public boolean matchesPassword(String password) {
-        return !password.isEmpty()
+        return !isEmptyAfterNormalization(password)
                 && MessageDigest.isEqual(
                         storedKey.toByteArray(),
                         deriveVerifier(password, salt.toByteArray(), iterationCount)
                                 .storedKey
                                 .toByteArray());
+    }
+
+    private static boolean isEmptyAfterNormalization(String password) {
+        try {
+            var _ = StringPreparation.POSTGRESQL_PREPARATION.normalize(password.toCharArray());
+            return false;
+        } catch (IllegalArgumentException _) {
+            return true;
+        }
     }
 
     private static ScramVerifier deriveVerifier(String password, byte[] salt, int iterationCount) {

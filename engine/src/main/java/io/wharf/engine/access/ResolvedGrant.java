@@ -37,6 +37,10 @@ record ResolvedGrant(boolean grant, Set<Privilege> privileges, List<String> gran
     }
 
     private static Privilege resolvePrivilege(String name, Securable.Kind kind) {
+        if (kind == Securable.Kind.TABLE
+                && Set.of("REFERENCES", "TRIGGER", "MAINTAIN").contains(name)) {
+            throw WharfException.createUnsupported("the privilege " + name);
+        }
         return kind.getPrivileges().stream()
                 .filter(privilege -> privilege.name().equals(name.equals("TEMP") ? "TEMPORARY" : name))
                 .findAny()

@@ -10,6 +10,7 @@ import io.wharf.data.AccessList;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessCommand.RoleOptions;
+import io.wharf.sql.command.AccessEdit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Executes CREATE, ALTER and DROP ROLE and changes of membership on behalf of one user. */
 public final class RoleEditor {
+    private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
+
     private final PolicyStore policies;
     private final Principal user;
 
@@ -40,7 +44,7 @@ public final class RoleEditor {
     public void createRole(AccessCommand.CreateRole command) {
         user.requireSuperuser("create role");
         String name = command.name();
-        if (name.equals(AccessList.PUBLIC) || name.startsWith("pg_")) {
+        if (name.equals(AccessList.PUBLIC) || name.equals("none") || name.startsWith("pg_")) {
             throw new WharfException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
         }
         Role role = applyOptions(
@@ -59,15 +63,16 @@ public final class RoleEditor {
     /** Any user may change their own password. */
     public void alterRole(AccessCommand.AlterRole command) {
         RoleOptions options = command.options();
-        if (!command.name().equals(user.getRoleName())
+        String name = command.name().equals(AccessEdit.CURRENT_USER) ? user.getRoleName() : command.name();
+        if (!name.equals(user.getRoleName())
                 || options.superuser() != null
                 || options.canLogin() != null
                 || options.canCreateDatabase() != null) {
             user.requireSuperuser("alter role");
         }
         ScramVerifier verifier = createVerifier(options);
-        policies.updatePolicy(policy ->
-                requireAdministrator(policy.putRole(applyOptions(getRole(policy, command.name()), options, verifier))));
+        policies.updatePolicy(
+                policy -> requireAdministrator(policy.putRole(applyOptions(getRole(policy, name), options, verifier))));
     }
 
     /**
@@ -163,6 +168,10 @@ public final class RoleEditor {
         String password = options.password();
         if (password == null || password.isEmpty()) {
             return null;
+        }
+        if (MD5_HASH.matcher(password).matches()) {
+            throw WharfException.createUnsupported("a password that is given as an MD5 hash")
+                    .withHint("Give the password itself, or its SCRAM-SHA-256 verifier.");
         }
         return ScramVerifier.parseVerifier(password).orElseGet(() -> ScramVerifier.createFromPassword(password));
     }

@@ -128,6 +128,24 @@ public final class SessionAccess {
         }
     }
 
+    /**
+     * Returns {@code searchPath} without the schemas of {@code catalog} on which the user lacks USAGE. With {@code confirmDenials},
+     * every earlier grant counts.
+     */
+    public List<String> filterSearchPath(List<String> searchPath, SchemaCatalog catalog, boolean confirmDenials) {
+        Principal user = confirmDenials ? getCurrentPrincipal() : getPrincipal();
+        if (user.isSuperuser()) {
+            return searchPath;
+        }
+        SchemaCatalog latest = confirmDenials ? snapshots.getCatalog(true) : catalog;
+        return searchPath.stream()
+                .filter(name -> !catalog.getSchemaNames().contains(name)
+                        || isTemporary(name)
+                        || user.hasPrivilege(database.getSchema(catalog, name), Privilege.USAGE)
+                        || user.hasPrivilege(database.getSchema(latest, name), Privilege.USAGE))
+                .toList();
+    }
+
     /** Returns whether the user may read directly everything that {@code statement} reads through views. */
     public boolean canReadViewSources(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
         Principal user = getPrincipal();

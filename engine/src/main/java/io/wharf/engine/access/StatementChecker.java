@@ -59,9 +59,11 @@ final class StatementChecker {
         }
         for (RelationDefinition relation : statement.scannedRelations()) {
             requireSchemaUsage(relation);
-            checkRead(principal, relation);
+            checkRead(principal, relation, statement);
             checkDroppedColumns(relation, statement);
-            if (relation instanceof ViewDefinition view && hasChangedDefinition(view) && !wasReadable(view)) {
+            if (relation instanceof ViewDefinition view
+                    && hasChangedDefinition(view)
+                    && !wasReadable(view, statement)) {
                 // The grant is for the new definitions, which may expose less than those in the snapshot.
                 throw createConflict(view);
             }
@@ -77,13 +79,13 @@ final class StatementChecker {
     }
 
     /** Returns whether the grants in the snapshot, and the user's roles at that time, allow reading {@code view}. */
-    private boolean wasReadable(ViewDefinition view) {
+    private boolean wasReadable(ViewDefinition view, BoundStatement statement) {
         Principal reader = session.getSnapshotPrincipal();
         StatementChecker checker =
                 new StatementChecker(reader, session, new CurrentObjects(database, catalog, catalog, catalog));
         try {
             checker.requireSchemaUsage(view);
-            checker.checkRead(reader, view);
+            checker.checkRead(reader, view, statement);
             return true;
         } catch (WharfException _) {
             return false;
@@ -152,7 +154,7 @@ final class StatementChecker {
     }
 
     /** A view reads its relations with the privileges of its owner. */
-    private void checkRead(Principal reader, RelationDefinition relation) {
+    private void checkRead(Principal reader, RelationDefinition relation, BoundStatement statement) {
         requireRelationPrivilege(reader, relation, Privilege.SELECT);
         if (!(relation instanceof ViewDefinition view)) {
             return;
@@ -170,7 +172,10 @@ final class StatementChecker {
                     .orElseThrow(() ->
                             Principal.createDenial("the owner of view %s has been dropped".formatted(view.name())));
             Principal owner = new Principal(policy, ownerName);
-            view.dependencyIds().forEach(id -> checkRead(owner, getRelation(catalog, id)));
+            statement
+                    .viewSourceIds()
+                    .get(view.id())
+                    .forEach(id -> checkRead(owner, getRelation(catalog, id), statement));
         }
     }
 

@@ -73,11 +73,11 @@ final class CommandExecutor {
 
     private StatementHandle bindStatement(
             SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
-        StatementHandle handle = new StatementHandle(
-                statement,
-                session.createEnvironment(catalog, session.settings.getValues()),
-                parameterTypes,
-                point -> openVersionUnbound(point, catalog));
+        StatementHandle handle = session.bindInEnvironment(
+                catalog,
+                session.settings.getValues(),
+                environment -> new StatementHandle(
+                        statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,9 +101,25 @@ final class SessionState implements TransactionManager.Listener {
         return statements;
     }
 
-    BindEnvironment createEnvironment(SchemaCatalog catalog, SettingValues values) {
+    /** Calls {@code binder} with a search path that lacks the schemas without USAGE, and again if it fails for an unseen grant. */
+    <T> T bindInEnvironment(SchemaCatalog catalog, SettingValues values, Function<BindEnvironment, T> binder) {
         checkTemporarySchema(catalog);
-        return new BindEnvironment(catalog, getDatabaseName(), getSearchPath(values), values.getTimeZone());
+        Function<List<String>, T> bindWithPath =
+                path -> binder.apply(new BindEnvironment(catalog, getDatabaseName(), path, values.getTimeZone()));
+        List<String> fullPath = getSearchPath(values);
+        List<String> usablePath = access.filterSearchPath(fullPath, catalog, false);
+        // A name that resolves in a prefix of the path has the same meaning after any grant.
+        if (fullPath.subList(0, usablePath.size()).equals(usablePath)) {
+            try {
+                return bindWithPath.apply(usablePath);
+            } catch (WharfException e) {
+                if (usablePath.equals(fullPath)
+                        || usablePath.equals(access.filterSearchPath(fullPath, catalog, true))) {
+                    throw e;
+                }
+            }
+        }
+        return bindWithPath.apply(access.filterSearchPath(fullPath, catalog, true));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

@@ -43,6 +43,7 @@ final class StatementContext implements SessionContext {
     private final long statementStartMicros = TransactionManager.readClockMicros();
     private final Cancellation cancellation;
     private @Nullable SchemaCatalog lastCatalog;
+    private volatile List<String> boundSearchPath;
     private volatile boolean settingsFrozen;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
@@ -50,12 +51,17 @@ final class StatementContext implements SessionContext {
         this.session = session;
         this.parameters = parameters;
         this.settingValues = session.settings.getValues();
+        this.boundSearchPath = settingValues.getSearchPath();
         this.transactionStartMicros = Math.min(
                 statementStartMicros, session.transactions.getTransaction().getStartMicros());
     }
 
     SettingValues getSettingValues() {
         return settingValues;
+    }
+
+    void setBoundSearchPath(List<String> searchPath) {
+        boundSearchPath = searchPath;
     }
 
     /** Hides from a later run what was set after the statement started. */
@@ -84,9 +90,7 @@ final class StatementContext implements SessionContext {
     }
 
     private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
-        List<String> searchPath =
-                session.createEnvironment(snapshot.getCatalog(), settingValues).searchPath();
-        return new SystemRows(snapshot.getCatalog(), searchPath, new SessionInformation(session, snapshot));
+        return new SystemRows(snapshot.getCatalog(), boundSearchPath, new SessionInformation(session, snapshot));
     }
 
     @Override
@@ -123,6 +127,7 @@ final class StatementContext implements SessionContext {
     public List<String> getSearchPath() {
         Set<String> schemaNames = Objects.requireNonNull(lastCatalog).getSchemaNames();
         return settingValues.getSearchPath().stream()
+                .filter(boundSearchPath::contains)
                 .filter(name ->
                         schemaNames.contains(name) || name.equals("pg_catalog") || name.equals("information_schema"))
                 .toList();

@@ -25,6 +25,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a prepared statement, with the settings and the time at which it started. */
@@ -119,8 +120,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public BoundPlan bindPlan(SchemaCatalog catalog) {
-        BoundPlan plan = generatedIds.runBinding(
-                () -> statement.refreshPlan(session.createEnvironment(catalog, getSettingValues()), this));
+        BoundPlan plan = session.bindInEnvironment(catalog, getSettingValues(), environment -> {
+            context.setBoundSearchPath(environment.searchPath());
+            return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
+        });
         pastTables = plan.getBoundStatement().pastTables();
         checkPrivileges(plan, catalog);
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
@@ -150,8 +153,12 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog) {
-        return session.access.planSchemaChange(
-                command, session.createEnvironment(catalog, getSettingValues()), transaction);
+        return session.bindInEnvironment(
+                        catalog,
+                        getSettingValues(),
+                        environment ->
+                                Optional.ofNullable(session.access.planSchemaChange(command, environment, transaction)))
+                .orElse(null);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.point.PointWrite;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.command.Write;
@@ -53,7 +54,16 @@ public final class CommandQueries {
             case Command.CopyFrom copy -> copy.insert();
             case Command.RewriteTable rewrite -> rewrite.insert();
             case Command.Explain explain -> findWrite(explain.command());
-            default -> null;
+            // No default, because privileges are derived from the result: a new kind of command must not compile
+            // without a case.
+            case AccessEdit _,
+                    Command.Query _,
+                    Command.ChangeSchema _,
+                    Command.CloneTable _,
+                    Command.CopyTo _,
+                    Command.Execute _,
+                    Command.DeclareCursor _,
+                    Command.Utility _ -> null;
         };
     }
 
@@ -65,7 +75,14 @@ public final class CommandQueries {
             case Command.CloneTable clone -> clone.change();
             case Command.RewriteTable rewrite -> rewrite.change();
             case Command.Explain explain -> findSchemaChange(explain.command());
-            default -> null;
+            case AccessEdit _,
+                    Command.Query _,
+                    Write _,
+                    Command.CopyFrom _,
+                    Command.CopyTo _,
+                    Command.Execute _,
+                    Command.DeclareCursor _,
+                    Command.Utility _ -> null;
         };
     }
 

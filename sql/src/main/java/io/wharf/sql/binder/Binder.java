@@ -34,6 +34,7 @@ public final class Binder {
                         && context.getPastTables().listTables().isEmpty(),
                 Set.copyOf(context.getScannedTableIds()),
                 context.getRelations().getScannedRelations(),
+                context.getRelations().getViewSourceIds(),
                 Set.copyOf(context.getInputRelationNames()),
                 Set.copyOf(context.getRoleNames()),
                 context.getPastTables().listTables(),

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.command.Command;
@@ -15,6 +16,7 @@ import java.util.Set;
  *     declared parameter types
  * @param readTableIds the tables that the command's plans scan, through views too
  * @param scannedRelations the tables and views whose values the text itself reads; not those inside views
+ * @param viewSourceIds for each view that was expanded, the tables and views whose values its text reads
  * @param inputRelationNames the system relations that the command's plans read
  * @param roleNames the roles that {@code regrole} literals name, which must exist at each execution
  * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
@@ -25,6 +27,7 @@ public record BoundStatement(
         boolean cacheable,
         Set<Long> readTableIds,
         List<RelationDefinition> scannedRelations,
+        ImmutableSetMultimap<Long, Long> viewSourceIds,
         Set<String> inputRelationNames,
         Set<String> roleNames,
         List<PastTable> pastTables,

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -26,6 +27,7 @@ final class RelationResolver {
     private final BindEnvironment environment;
     private final Set<RelationDefinition> scannedRelations = new LinkedHashSet<>();
     private final ViewDependencies dependencies = new ViewDependencies();
+    private final ImmutableSetMultimap.Builder<Long, Long> viewSourceIds = ImmutableSetMultimap.builder();
     private @Nullable ViewDefinition expandedView;
     private int scanCount;
 
@@ -37,6 +39,10 @@ final class RelationResolver {
     /** Returns the tables and views whose values the statement's own text reads. */
     List<RelationDefinition> getScannedRelations() {
         return List.copyOf(scannedRelations);
+    }
+
+    ImmutableSetMultimap<Long, Long> getViewSourceIds() {
+        return viewSourceIds.build();
     }
 
     void recordScan(RelationDefinition relation) {
@@ -168,8 +174,12 @@ final class RelationResolver {
     /** Returns the fields under which the {@code columns} of {@code relation}, written as {@code name}, are visible. */
     List<Field> nameColumns(QualifiedName name, RelationDefinition relation, BoundQuery columns) {
         context.getCollations().recordColumns(relation.columns(), columns.outputs());
-        if (expandedView == null && !SystemCatalog.isSystemSchema(relation.schemaName())) {
-            dependencies.recordScan(name, relation, columns.outputs());
+        if (!SystemCatalog.isSystemSchema(relation.schemaName())) {
+            if (expandedView == null) {
+                dependencies.recordScan(name, relation, columns.outputs());
+            } else {
+                viewSourceIds.put(expandedView.id(), relation.id());
+            }
         }
         return findDependency(name)
                 .map(dependency -> ViewDependencies.restoreFields(dependency, relation, columns.outputs()))

@@ -49,8 +49,7 @@ final class AccessParser {
             return new AccessCommand.CreateRole(tokens.parseName(), parseRoleOptions(canLogin));
         } else if (tokens.accept("alter")) {
             tokens.next();
-            tokens.rejectFeature(
-                    "ALTER ROLE without the name of a role", "all", "current_user", "current_role", "session_user");
+            tokens.rejectFeature("ALTER ROLE ALL", "all");
             return new AccessCommand.AlterRole(parseRoleName(), parseRoleOptions(null));
         } else if (tokens.accept("drop")) {
             tokens.next();
