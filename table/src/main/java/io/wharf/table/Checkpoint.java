@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
@@ -19,6 +20,7 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.StateCheckpoint;
 import io.wharf.table.proto.TableCounters;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,12 +117,18 @@ public final class Checkpoint {
             catalog = catalog.createSchema(schemaName);
         }
 
+        List<Supplier<TableState>> tableReads = new ArrayList<>();
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             RelationDefinition definition = DefinitionEncoding.decodeRelation(
                     DefinitionMigration.migrateRelation(relation.getDefinition(), root.getFormatVersion()));
             catalog = catalog.addRelation(definition, relation.getDefinitionVersion());
             if (definition instanceof TableDefinition table) {
-                state = state.withTable(readTable(storage, table, relation));
+                tableReads.add(() -> readTable(storage, table, relation));
+            }
+        }
+        for (List<Supplier<TableState>> group : Lists.partition(tableReads, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
+            for (TableState table : storage.getIndexReaders().mapInParallel(group, Supplier::get)) {
+                state = state.withTable(table);
             }
         }
         for (StateCheckpoint.AccessEntry entry : root.getAccessEntriesList()) {
