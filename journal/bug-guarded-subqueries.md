@@ -21,3 +21,6 @@ saw an error that changed when a hidden row was deleted, so outside a branch tha
 **Cost.** One projection for each guarded subquery, and one hash join for a correlated subquery with arithmetic. It was not timed.
 
 **Test.** `guarded_subqueries.sql` of `DifferentialTest`. 1,263 generated statements with nested guards also matched PostgreSQL.
+
+**Regression.** A model-run tester of the fixes found that `FILTER` then also guarded the fraction of `percentile_disc(95 / 100.0)`,
+which gave 42803, or NULL under ROLLUP. Direct arguments are now left alone; `expression_forms.sql` has the case.

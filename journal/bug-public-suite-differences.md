@@ -15,7 +15,7 @@ both executors, and read each failure. There was no XX000 and no crash. sqllogic
 | 1 of `test_correlated_side_effects.test` | A volatile subquery refers to an outer column that is constant. PostgreSQL runs it once, and Wharf for each row |
 | 1 of `test_icu_timezone_edge_cases.test` | A zone's offset in 1800 depends on [the build of the rules](time-zones.md) |
 
-The skipped serial values of earlier runs did not recur, and their cause is still unknown. Gaps are permitted.
+The skipped serial values of earlier runs did not recur. [One cause](bug-serial-values-skipped.md) is fixed.
 
 ## Accepted, though PostgreSQL fails: 46 statements on the general executor, 48 on the local one
 

@@ -26,3 +26,9 @@ pairs for the first, and for the second once any field is NULL.
 | IN of rows | EXISTS where NULL acts as FALSE. Elsewhere only the rows with a NULL are compared with all others |
 
 A full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
+
+## A regression of the first fix
+
+A model-run tester of the fixes found that such an EXISTS over a view with a scalar subquery in a CASE no longer finished. Our check
+of that subquery's row count called DuckDB's `error`, which is volatile, so DuckDB ran the new aggregation once for each outer row.
+The check is now a Java function.

@@ -49,3 +49,11 @@ SELECT a @> '{1.0}', a <@ '{1.00}', a && '{1.0}', array_position(a, '1.0'), arra
 SELECT '1.0' = ANY (a) FROM (VALUES ('{1}'::jsonb[]), ('{10}')) v(a);
 SELECT array_sort('{10,9}'::jsonb[]); -- refused
 SELECT max(ARRAY[to_jsonb(i)]) FROM generate_series(9, 10) i; -- refused
+-- FILTER does not apply to direct arguments.
+SELECT i % 3, percentile_disc(95 / 100.0) WITHIN GROUP (ORDER BY i) FILTER (WHERE i % 3 > 0), string_agg(DISTINCT (i % 2)::text, chr(44)) FILTER (WHERE i > 1) FROM generate_series(1, 100) i GROUP BY ROLLUP (1);
+-- An empty group is no anchor.
+SELECT s ~ '(?:)abc', s !~ 'abc(?:)', s ~ '^(?:)' FROM (SELECT i || 'abc' || i AS s FROM generate_series(1, 3) i) names;
+-- A CASE that takes one branch for whole chunks, above a join.
+CREATE TABLE positions AS SELECT i AS id, i % 10 AS day, CASE WHEN i / 5000 % 2 = 0 THEN 'EUR' ELSE 'USD' END AS currency FROM generate_series(0, 299999) i;
+CREATE TABLE rates AS SELECT i AS day, i + 5 AS rate FROM generate_series(0, 9) i;
+SELECT count(*), sum(rate) FROM (SELECT id, CASE WHEN currency = 'USD' THEN 1 ELSE rate END AS rate FROM positions JOIN rates USING (day)) converted WHERE id * rate % 997 < 1;

@@ -41,6 +41,8 @@ final class OptimizerRules {
                 }
             }
         }
+        // The operator cache fails an assertion if a CASE passes on a join's dictionary for only some chunks.
+        connection.execute("SET GLOBAL enable_caching_operators = false");
         connection.execute("SET GLOBAL delim_join_as_cte = false; SET GLOBAL disabled_optimizers = "
                 + DuckDbTypes.quoteString(disabledRules.toString()));
     }

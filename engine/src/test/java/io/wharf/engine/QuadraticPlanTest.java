@@ -88,6 +88,17 @@ class QuadraticPlanTest extends EngineTestBase {
                 .isEqualTo("300000");
     }
 
+    @Test
+    void testsExistenceInViewWithScalarSubquery() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE t AS SELECT i AS id, i % 2 + 1 AS account_id FROM generate_series(1, 200000) i;
+                CREATE VIEW v AS SELECT id, CASE WHEN id <= 300 THEN (SELECT balance + 1 FROM accounts WHERE id = account_id) END AS balance FROM t""");
+        assertThat(local.queryValue(
+                        "SELECT count(*) FROM t WHERE EXISTS (SELECT FROM v WHERE id = t.id AND balance < t.id)"))
+                .isEqualTo("149");
+    }
+
     /** This is how SQLAlchemy reflects the options of identity columns. */
     @Test
     void findsSequencesOfManyTables() {

@@ -26,6 +26,7 @@ final class PlannedQuery implements PreparedQuery {
     private final Supplier<PreparedQuery> generalQuery;
     private final @Nullable UsageRecorder usageRecorder;
     private final QueryStatistics statistics;
+    private final boolean isVolatile;
 
     PlannedQuery(
             Plan plan,
@@ -35,6 +36,7 @@ final class PlannedQuery implements PreparedQuery {
             @Nullable UsageRecorder usageRecorder,
             QueryStatistics statistics) {
         this.plan = plan;
+        this.isVolatile = Plans.isVolatile(plan);
         this.statistics = statistics;
         this.bulkPlan = bulkPlan;
         this.localPlan = localPlan;
@@ -88,6 +90,7 @@ final class PlannedQuery implements PreparedQuery {
         if (localPlan == null) {
             return generalQuery.get().execute(context);
         }
+        CounterReplay counters = isVolatile ? new CounterReplay() : null;
         long startNanos = System.nanoTime();
         if (statistics.tryStartSkip()) {
             try {
@@ -96,13 +99,13 @@ final class PlannedQuery implements PreparedQuery {
                 statistics.finishSkip(System.nanoTime() - startNanos);
             }
         }
-        RowStream rows = localPlan.tryExecute(context);
+        RowStream rows = localPlan.tryExecute(counters == null ? context : counters.recordNumbers(context));
         if (rows != null) {
             statistics.recordLocalAnswer();
             return rows;
         }
         long fallbackNanos = System.nanoTime();
-        rows = generalQuery.get().execute(context);
+        rows = generalQuery.get().execute(counters == null ? context : counters.replayNumbers(context));
         statistics.recordFallback(
                 fallbackNanos - startNanos, System.nanoTime() - fallbackNanos, countTableRows(context));
         return rows;

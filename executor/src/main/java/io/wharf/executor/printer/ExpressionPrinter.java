@@ -213,9 +213,10 @@ final class ExpressionPrinter {
         return defersCheck ? printOnlyElement("ARRAY" + sql) : sql;
     }
 
-    private static String printOnlyElement(String list) {
-        return "invoke(lambda l: CASE WHEN len(l) > 1 THEN error('21000:more than one row returned by a subquery "
-                + "used as an expression') ELSE l[1] END, " + list + ")";
+    /** DuckDB's {@code error} is volatile, so with it an enclosing correlated subquery would run whole for each outer row. */
+    private String printOnlyElement(String list) {
+        String index = printExpression(Lowering.lowerOnlyIndex(wrapFragment("len(l)", SqlType.BIGINT)));
+        return "invoke(lambda l: l[" + index + "], " + list + ")";
     }
 
     /** Returns whether {@code query} is correlated only by equalities in its WHERE. Otherwise DuckDB may miss a second row. */

@@ -41,6 +41,23 @@ final class Lowering {
         return new Expression.Call(function, arguments);
     }
 
+    /** Returns 1, the index of the only row of a scalar subquery, or fails with 21000 if {@code rowCount} is greater. */
+    static Expression lowerOnlyIndex(Expression rowCount) {
+        ScalarFunction function = new ScalarFunction(
+                "only index",
+                List.of(SqlType.BIGINT),
+                SqlType.BIGINT,
+                Volatility.IMMUTABLE,
+                true,
+                "CASE WHEN {0} > 1 THEN {java} ELSE 1 END",
+                (_, _) -> {
+                    throw new WharfException(
+                            SqlState.CARDINALITY_VIOLATION,
+                            "more than one row returned by a subquery used as an expression");
+                });
+        return new Expression.Call(function, List.of(rowCount));
+    }
+
     /** Converts an unconstrained numeric to a static scale, or fails with 0A000 if that would round it. */
     static Expression lowerRangeValue(Expression numeric) {
         ScalarFunction function = new ScalarFunction(

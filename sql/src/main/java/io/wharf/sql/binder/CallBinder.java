@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -251,10 +252,12 @@ final class CallBinder {
             orderBy = SortExpression.mapAll(orderBy, key -> coerced.get(arguments.lastIndexOf(key)));
         }
         Expression filter = bindFilter(modifiers, binder.withClause(Clause.of("FILTER")));
+        // The direct arguments of WITHIN GROUP have one value for the group, whichever rows FILTER selects.
+        int directCount = modifiers.withinGroup() ? call.arguments().size() : 0;
         return addAggregateCall(new Aggregation.Call(
                 function,
-                coerced.stream()
-                        .map(argument -> guardArgument(argument, filter))
+                IntStream.range(0, coerced.size())
+                        .mapToObj(index -> guardArgument(coerced.get(index), index < directCount ? null : filter))
                         .toList(),
                 modifiers.distinct(),
                 filter,
@@ -305,7 +308,11 @@ final class CallBinder {
                 node -> node instanceof Expression.Call
                         || (node instanceof Expression.Cast cast && cast.context() == CastContext.EXPLICIT)
                         || Expressions.getSubquery(node) != null);
-        return filter == null || !canFail || Plans.isVolatile(new Plan.Values(List.of(), List.of(List.of(filter))))
+        return filter == null
+                        || !canFail
+                        || (Expressions.getReferencedSymbols(argument).isEmpty()
+                                && !Expressions.mayRejectInput(argument))
+                        || Plans.isVolatile(new Plan.Values(List.of(), List.of(List.of(filter))))
                 ? argument
                 : new Expression.Case(
                         argument.type(),

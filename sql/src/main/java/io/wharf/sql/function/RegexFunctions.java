@@ -86,7 +86,8 @@ final class RegexFunctions {
                 return null;
             }
             // Hexadecimal keeps the user's text apart from the template's own syntax.
-            byte[] translated = compiled.whole().pattern().getBytes(StandardCharsets.UTF_8);
+            // The capturing group keeps DuckDB from rewriting the pattern as LIKE, which anchors it at an empty group.
+            byte[] translated = ("(" + compiled.whole().pattern() + ")").getBytes(StandardCharsets.UTF_8);
             return (expectsMatch ? "" : "NOT ") + "regexp_matches({0}, decode(unhex('"
                     + HexFormat.of().formatHex(translated) + "')))";
         } catch (WharfException reportedByJavaForm) {
