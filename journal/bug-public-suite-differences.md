@@ -44,3 +44,7 @@ operators that are not associative. Stored views, defaults and checks may still 
 | `DEFAULT 'a' COLLATE "C"` gave the collation to the default, not to the column | A column's default ends before `COLLATE` |
 
 Their cost was not measured. `expression_forms.sql` and `syntax_limits.sql` of `DifferentialTest` have the cases.
+
+## Still open
+
+`merge_action()` inside a subquery of RETURNING gets 42601; we did not try to fix it. `QueryKnownIssuesTest` shows it.

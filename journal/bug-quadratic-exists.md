@@ -25,7 +25,8 @@ pairs for the first, and for the second once any field is NULL.
 | EXISTS with such an OR | One EXISTS for each alternative |
 | IN of rows | EXISTS where NULL acts as FALSE. Elsewhere only the rows with a NULL are compared with all others |
 
-A full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
+The first version also replaced selective range joins, and computed keys that a guard kept from overflowing, as a model-run tester
+found. It now leaves both alone. A join on such a key, a full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
 
 ## A regression of the first fix
 

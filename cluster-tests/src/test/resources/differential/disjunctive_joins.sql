@@ -10,6 +10,7 @@ SELECT * FROM t p JOIN t q ON p.id = q.a OR p.s = q.s LEFT JOIN t r ON r.id = p.
 SELECT * FROM t p JOIN t q ON p.id = q.a OR p.s = q.s UNION ALL SELECT * FROM t p RIGHT JOIN t q ON p.id = q.a OR p.id = q.b;
 SELECT id FROM t o WHERE EXISTS (SELECT FROM t p LEFT JOIN t q ON q.id = p.a OR q.id = p.b WHERE p.id = o.id AND q.id IS NULL);
 WITH RECURSIVE r(id) AS (SELECT 1 UNION SELECT t.id FROM r LEFT JOIN t ON t.a = r.id OR t.b = r.id) SELECT * FROM r;
+SELECT * FROM t p JOIN t q ON (p.a < 100 AND p.a + 1 = q.id) OR p.id = q.id;
 UPDATE t SET s = 'matched' FROM t q WHERE t.id = q.a OR t.id = q.b RETURNING t.*;
 MERGE INTO t USING (VALUES (6, 8), (50, 51)) v(k, l) ON id = k OR b = l WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (k) RETURNING id;
 SELECT id, NOT EXISTS (SELECT FROM t WHERE id > 1 AND (a = o.id OR (b = o.b AND s IS NOT NULL))) FROM t o;

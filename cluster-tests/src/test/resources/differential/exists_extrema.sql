@@ -25,3 +25,7 @@ SELECT id FROM t o WHERE EXISTS (SELECT FROM t WHERE k = o.id AND id <> o.id);
 SELECT id FROM t o WHERE EXISTS (SELECT FROM t p, t q WHERE p.k = q.id AND p.k = o.k AND q.id < o.id);
 SELECT id, (SELECT count(*) FROM t p WHERE NOT EXISTS (SELECT FROM t WHERE k = p.k AND id > o.id)) FROM t o;
 SELECT id, (SELECT count(*) FROM t p WHERE p.k = o.k AND NOT EXISTS (SELECT FROM t WHERE id > p.id + o.id)) FROM t o;
+-- Intervals as the only key of a subquery.
+INSERT INTO t (id, v) VALUES (9, '-1 mon 29 days'), (10, '1 day -30 hours'), (11, '-1 hour');
+SELECT id, v = ALL (SELECT v FROM t WHERE k = 1), v <> ANY (SELECT v FROM t), v < ANY (SELECT v FROM t WHERE id = 10), v >= ALL (SELECT v FROM t WHERE id > 8) FROM t;
+SELECT id FROM t o WHERE EXISTS (SELECT FROM t WHERE v < o.v) AND NOT EXISTS (SELECT FROM t WHERE k = 1 AND v <> o.v);

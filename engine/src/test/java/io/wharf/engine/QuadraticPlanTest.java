@@ -99,6 +99,16 @@ class QuadraticPlanTest extends EngineTestBase {
                 .isEqualTo("149");
     }
 
+    @Test
+    void prefersRangeToAlternativeKeys() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE t AS SELECT i AS id, i + 1 AS next_id, 0 AS a, i % 2 AS b FROM generate_series(1, 500000) i""");
+        assertThat(local.queryValue(
+                        "SELECT count(*) FROM t p JOIN t q ON q.a IN (p.a, p.b) WHERE q.id BETWEEN p.id AND p.next_id"))
+                .isEqualTo("999999");
+    }
+
     /** This is how SQLAlchemy reflects the options of identity columns. */
     @Test
     void findsSequencesOfManyTables() {

@@ -118,6 +118,12 @@ final class ComparisonPrinter {
         for (Symbol output : comparison.query().outputs()) {
             List<String> keys =
                     printKeys(List.of(comparison.operands().get(operandKeys.size()), new Expression.Column(output)));
+            // DuckDB's nested loop join has no comparison of intervals for ANY and ALL.
+            if (!isMembership && output.type().kind() == TypeKind.INTERVAL) {
+                keys = keys.stream()
+                        .map(key -> printSortKey("normalized_interval(" + key + ")"))
+                        .toList();
+            }
             operandKeys.add(keys.getFirst());
             queryKeys.add(keys.getLast());
         }

@@ -1,6 +1,7 @@
 package io.wharf.executor.printer;
 
 import io.wharf.data.SqlType;
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -35,8 +37,13 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
     /** The result may have additional outputs, and another order of them. */
     private Plan lowerTree(Plan plan) {
         boolean readsByPosition = plan instanceof Plan.SetOperation || plan instanceof Plan.With;
+        // The conditions of a filter and of its inner join are considered together.
+        UnaryOperator<Plan> lowerInput =
+                plan instanceof Plan.Filter(Plan.Join join, var _) && join.kind() == Plan.JoinKind.INNER
+                        ? input -> Plans.mapInputs(input, this::lowerTree)
+                        : this::lowerTree;
         return lowerNode(Plans.mapExpressions(
-                Plans.mapInputs(plan, readsByPosition ? this::lowerQuery : this::lowerTree), this::lowerSubqueries));
+                Plans.mapInputs(plan, readsByPosition ? this::lowerQuery : lowerInput), this::lowerSubqueries));
     }
 
     private Expression lowerSubqueries(Expression expression) {
@@ -120,8 +127,8 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
         return alternatives.size() < 2
                         || alternatives.size() > MAX_ALTERNATIVE_COUNT
                         || alternatives.stream()
-                                .anyMatch(
-                                        keys -> Expressions.mayRejectInput(testEqual(keys.leftKey(), keys.rightKey())))
+                                .anyMatch(keys -> Fallibility.canFail(testEqual(keys.leftKey(), keys.rightKey())))
+                        || hasRangeKeys(join, condition)
                         || join.lateral()
                         || join.ordered()
                         || !Expressions.isRepeatable(join.condition())
@@ -161,6 +168,14 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
             }
             default -> List.of();
         };
+    }
+
+    /** Returns whether two inequalities bound the matches, which may be more selective than the equalities. */
+    private static boolean hasRangeKeys(Plan.Join join, Expression condition) {
+        return Expressions.splitConjuncts(condition).stream()
+                        .filter(conjunct -> JoinLowering.isJoinKey(conjunct, join, JoinLowering.INEQUALITIES))
+                        .count()
+                >= 2;
     }
 
     private static boolean isKey(Expression key, Plan input) {

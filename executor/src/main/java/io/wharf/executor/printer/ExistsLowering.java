@@ -3,6 +3,7 @@ package io.wharf.executor.printer;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
@@ -72,7 +73,7 @@ final class ExistsLowering {
             if (conjunct instanceof Expression.Or(List<Expression> operands)
                     && operands.size() <= DisjunctiveJoins.MAX_ALTERNATIVE_COUNT
                     && operands.stream().allMatch(this::hasKey)
-                    && !Expressions.mayRejectInput(conjunct)) {
+                    && !Fallibility.canFail(conjunct)) {
                 return Optional.of(new Expression.Or(operands.stream()
                         .map(operand -> conjuncts.stream()
                                 .map(other -> other.equals(conjunct) ? operand : other)

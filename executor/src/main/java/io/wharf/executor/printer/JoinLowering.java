@@ -19,7 +19,7 @@ import java.util.function.Function;
 final class JoinLowering {
     private static final Set<ComparisonOperator> EQUALITIES =
             Set.of(ComparisonOperator.EQUAL, ComparisonOperator.NOT_DISTINCT);
-    private static final Set<ComparisonOperator> INEQUALITIES = Set.of(
+    static final Set<ComparisonOperator> INEQUALITIES = Set.of(
             ComparisonOperator.LESS,
             ComparisonOperator.LESS_OR_EQUAL,
             ComparisonOperator.GREATER,
@@ -76,7 +76,7 @@ final class JoinLowering {
                 .toList());
     }
 
-    private static boolean isJoinKey(Expression conjunct, Plan.Join join, Set<ComparisonOperator> operators) {
+    static boolean isJoinKey(Expression conjunct, Plan.Join join, Set<ComparisonOperator> operators) {
         return conjunct instanceof Expression.Comparison(var operator, var left, var right)
                 && operators.contains(operator)
                 && readsInput(left, join.left()) != readsInput(left, join.right())

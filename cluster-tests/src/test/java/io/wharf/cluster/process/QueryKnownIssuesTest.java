@@ -1,0 +1,79 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.cluster.harness.KnownIssue;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Valid queries that get an error, or the wrong one, from the general executor. */
+class QueryKnownIssuesTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.start(directory, "ingest");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "integer out of range")
+    void inequalityGuardsKeyOfRangeJoin() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(*) FROM (VALUES (1), (2147483647)) a(x) JOIN generate_series(4, 5) y ON x < y AND x * 2 < y""")).isEqualTo("2");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "statement timeout|allocate|memory")
+    void existsWithTwoInequalitiesStopsAtFirstMatch() throws SQLException {
+        assertThat(queryValue("""
+                WITH t AS (SELECT i AS id, i % 2 AS k, i % 7 AS c FROM generate_series(1, 1000000) i)
+                SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.id <> a.id AND b.c <> a.c)""", Duration.ofSeconds(10))).isEqualTo("1000000");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "statement timeout")
+    void joinsOnComputedAlternativeKeys() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 1 OR a = b - 1""", Duration.ofSeconds(10))).isEqualTo("1999998");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "can only be used in the RETURNING list")
+    void readsMergeActionInSubquery() throws SQLException {
+        cluster.executeSql("ingest-0", "CREATE TABLE items (id int PRIMARY KEY)");
+        assertThat(queryValue("""
+                MERGE INTO items USING (VALUES (1)) v(i) ON id = i WHEN NOT MATCHED THEN INSERT VALUES (i)
+                RETURNING (SELECT merge_action())""")).isEqualTo("INSERT");
+    }
+
+    private static String queryValue(String sql) throws SQLException {
+        return queryValue(sql, Duration.ofMinutes(2));
+    }
+
+    private static String queryValue(String sql, Duration timeout) throws SQLException {
+        try (Connection connection = cluster.openConnection("ingest-0", "wharf", new Properties());
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET enable_local_executor = off; SET statement_timeout = " + timeout.toMillis());
+            try (ResultSet rows = statement.executeQuery(sql)) {
+                assertThat(rows.next()).isTrue();
+                return rows.getString(1);
+            }
+        }
+    }
+}
