@@ -19,13 +19,12 @@ The skipped serial values of earlier runs did not recur. [One cause](bug-serial-
 
 ## Accepted, though PostgreSQL fails: 46 statements on the general executor, 48 on the local one
 
-These are now rejected as in PostgreSQL: conflicting explicit collations, repeated names of NOT NULL constraints, `array_agg(NULL)`,
-an operator called as a function, `current_catalog()`, a subscript directly after `ARRAY[...]` or a call, `DEFAULT 1 IN (1)`, and chains of
-operators that are not associative. Stored views, defaults and checks may still use that syntax.
+These are now rejected as in PostgreSQL: an operator called as a function, `current_date()` and the like, a subscript directly after a
+call, and chains of operators that are not associative. Stored views, defaults and checks may still use that syntax.
 
 | Still accepted | Why |
 |---|---|
-| Implicit collations `C` and `POSIX` in one expression or view | A column stores only whether its letters are ASCII. Both collations give the same result |
+| Mixed collations, repeated names of NOT NULL constraints, `array_agg(NULL)`, `ARRAY[1][1]`, `current_catalog()`, `DEFAULT 1 IN (1)` | The released manual lists them. We rejected them briefly, and undid that, because it breaks programs without a gain |
 | `COPY FREEZE`, `COPY view TO` | The manual supports them |
 | A column `xmin` | Wharf has no system columns, and files with bounding boxes load today |
 | A recursive query whose terms differ in scale | Its column has no scale, so no value is rounded |

@@ -3,19 +3,12 @@ CREATE TABLE t (id int PRIMARY KEY, s text, a int[]);
 INSERT INTO t VALUES (1, 'é', '{4,5}');
 -- Invalid.
 SELECT "/"(42, 84);
-SELECT current_catalog();
-SELECT ARRAY[42][1];
+SELECT current_date();
 SELECT string_to_array(s, ',')[1] FROM t;
 SELECT 1 BETWEEN 0 AND 2 IN (TRUE);
 SELECT '1' LIKE '1' IN (TRUE);
 SELECT '1' SIMILAR TO '1' NOT IN (TRUE);
 SELECT 1 IS DISTINCT FROM 2 IS TRUE;
-SELECT array_agg(NULL);
-SELECT s COLLATE "C" >= 'b' COLLATE "POSIX" FROM t;
-SELECT upper(lower(s COLLATE "C") || s COLLATE pg_c_utf8) FROM t;
-CREATE TABLE invalid (b bool DEFAULT 1 IN (1, 2));
-CREATE TABLE invalid (a int CONSTRAINT n NOT NULL, b int CONSTRAINT n NOT NULL);
-ALTER TABLE t ADD COLUMN b int DEFAULT 1 CONSTRAINT t_id_not_null NOT NULL;
 -- Valid.
 SELECT current_schema(), (ARRAY[42])[1], a[1], t.a[2], (SELECT a)[1], s COLLATE "C" = 'b' COLLATE "C", s COLLATE "POSIX" COLLATE "C" < s COLLATE "C" FROM t;
 SELECT 1 IN (1) IN (TRUE), 1 IS NULL IS NULL, 'a' LIKE ANY ('{a}') IN (TRUE), 1 BETWEEN 0 AND 2 = TRUE, 'a' LIKE 'a' IS TRUE;

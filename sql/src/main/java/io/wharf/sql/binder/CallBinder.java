@@ -226,13 +226,6 @@ final class CallBinder {
                         && call.arguments().getFirst() instanceof ExpressionSyntax.Row row
                 ? List.of(encodeRow(argumentBinder.bindAll(row.fields())))
                 : argumentBinder.getWholeRows().bindArguments(name, call.arguments());
-        if (name.equals("array_agg")
-                && arguments.size() == 1
-                && call.arguments().getFirst() instanceof ExpressionSyntax.UntypedLiteral
-                && !context.isInStoredText()) {
-            throw new WharfException(SqlState.AMBIGUOUS_FUNCTION, "function array_agg(unknown) is not unique")
-                    .withHint("Cast the argument to its type.");
-        }
         List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));

@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.parser.Collations;
@@ -13,7 +11,6 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Derives which text expressions of a statement have the collation "C" or "POSIX". */
 final class DerivedCollations {
@@ -26,34 +23,9 @@ final class DerivedCollations {
     }
 
     private final IdentityHashMap<Expression, Collation> collations = new IdentityHashMap<>(0);
-    private final IdentityHashMap<Expression, String> explicitNames = new IdentityHashMap<>(0);
     private final Set<Symbol> asciiSymbols = new HashSet<>();
 
-    /** Throws 42P21 if two operands of {@code expression} have different explicit collations. */
-    void checkOperands(Expression expression) {
-        if (!explicitNames.isEmpty()) {
-            List<String> names = listExplicitNames(Expressions.getOperands(expression));
-            if (names.size() > 1) {
-                throw new WharfException(
-                        SqlState.COLLATION_MISMATCH,
-                        "collation mismatch between explicit collations \"%s\" and \"%s\""
-                                .formatted(names.get(0), names.get(1)));
-            }
-        }
-    }
-
-    private List<String> listExplicitNames(List<Expression> expressions) {
-        return expressions.stream()
-                .filter(expression -> Collations.isCollatable(expression.type()))
-                .flatMap(expression -> explicitNames.containsKey(expression)
-                        ? Stream.of(explicitNames.get(expression))
-                        : listExplicitNames(Expressions.getOperands(expression)).stream())
-                .distinct()
-                .toList();
-    }
-
     void recordClause(Expression operand, String collationName) {
-        explicitNames.put(operand, collationName);
         collations.put(
                 operand, Collations.isAscii(collationName) ? Collation.EXPLICIT_ASCII : Collation.EXPLICIT_UNICODE);
     }
@@ -72,7 +44,6 @@ final class DerivedCollations {
         Collation collation = collations.isEmpty() ? null : collations.get(source);
         if (collation != null) {
             collations.put(copy, collation);
-            explicitNames.computeIfAbsent(copy, _ -> explicitNames.get(source));
         }
         return copy;
     }

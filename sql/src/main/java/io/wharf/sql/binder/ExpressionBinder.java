@@ -81,11 +81,7 @@ final class ExpressionBinder {
     Expression bind(ExpressionSyntax syntax) {
         context.enterNode();
         try {
-            Expression expression = bindNode(syntax);
-            if (!context.isInStoredText()) {
-                context.getCollations().checkOperands(expression);
-            }
-            return expression;
+            return bindNode(syntax);
         } catch (WharfException error) {
             throw context.locateError(error, syntax.offset());
         } finally {

@@ -140,9 +140,6 @@ final class TableBuilder {
 
     void addColumn(SchemaSyntax.ColumnElement element) {
         checkColumnType(element.type());
-        if (element.notNullName() != null && hasConstraint(element.notNullName())) {
-            throw createDuplicateConstraintError(element.notNullName());
-        }
 
         addColumn(element.name().name(), element.type(), element.notNull(), null, element.hasAsciiCollation());
         replaceColumn(element.name().name(), column -> column.withNotNullName(element.notNullName()));
@@ -350,28 +347,18 @@ final class TableBuilder {
         indexes.removeIf(index -> index.name().equals(name));
     }
 
-    private boolean hasConstraint(String name) {
-        return name.equals(keyName)
-                || checks.stream().anyMatch(check -> check.name().equals(name))
-                || findNotNullColumn(name).isPresent();
-    }
-
-    private WharfException createDuplicateConstraintError(String name) {
-        return new WharfException(
-                SqlState.DUPLICATE_OBJECT,
-                "constraint \"" + name + "\" for relation \"" + original.name() + "\" already exists");
-    }
-
     void renameConstraint(String name, String newName) {
         List<String> names = Stream.concat(
                         Stream.ofNullable(keyName), checks.stream().map(CheckConstraint::name))
                 .toList();
-        if (!hasConstraint(name)) {
+        if (!names.contains(name) && findNotNullColumn(name).isEmpty()) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT,
                     "constraint \"" + name + "\" for table \"" + original.name() + "\" does not exist");
-        } else if (hasConstraint(newName)) {
-            throw createDuplicateConstraintError(newName);
+        } else if (names.contains(newName) || findNotNullColumn(newName).isPresent()) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "constraint \"" + newName + "\" for relation \"" + original.name() + "\" already exists");
         } else if (name.equals(keyName)) {
             renameIndex(name, newName);
         } else if (!names.contains(name)) {

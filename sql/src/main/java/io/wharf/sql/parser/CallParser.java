@@ -37,7 +37,7 @@ final class CallParser {
         tokens.rejectFeature(keyword.text(), "current_time", "system_user");
         if (keyword.matchesAny(CALLS_WITHOUT_PARENTHESES)) {
             tokens.next();
-            if (tokens.isAt("(", ")") && !keyword.matches("current_schema")) {
+            if (tokens.isAt("(", ")") && !keyword.matches("current_schema") && !keyword.matches("current_catalog")) {
                 tokens.rejectLegacySyntax();
             }
             boolean hasArguments = !tokens.accept("(", ")") && tokens.isAt("(");

@@ -112,7 +112,12 @@ final class ExpressionParser {
             // An operand takes its own casts, so this one follows a construct such as IN (...) or IS NULL.
             return token.matches("::") ? Precedence.CAST : Precedence.NONE;
         }
-        if (isColumnDefault && !token.matches("operator") && !token.matches("at") && !isAtDistinctTest()) {
+        if (isColumnDefault
+                && !token.matches("operator")
+                && !token.matches("at")
+                && !token.matches("in")
+                && !tokens.isAt("not", "in")
+                && !isAtDistinctTest()) {
             return Precedence.NONE;
         }
         return switch (token.text()) {

@@ -33,6 +33,7 @@ final class OperandParser {
         if (tokens.isAt("[")
                 && !isParenthesized
                 && !(operand instanceof ExpressionSyntax.ColumnReference
+                        || operand instanceof ExpressionSyntax.ArrayLiteral
                         || operand instanceof ExpressionSyntax.ParameterReference)) {
             tokens.rejectLegacySyntax();
         }

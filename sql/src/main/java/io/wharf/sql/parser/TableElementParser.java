@@ -143,13 +143,6 @@ final class TableElementParser {
                 identity = new IdentityParser(tokens).parseIdentityClause();
             } else if (tokens.accept("not", "null")) {
                 rejectConstraintOptions();
-                if (notNullName != null && constraintName != null && !notNullName.equals(constraintName)) {
-                    throw tokens.createError(
-                            SqlState.INVALID_TABLE_DEFINITION,
-                            "conflicting not-null constraint names \"%s\" and \"%s\""
-                                    .formatted(notNullName, constraintName),
-                            offset);
-                }
                 notNull = true;
                 notNullName = notNullName == null ? constraintName : notNullName;
             } else if (tokens.accept("null")) {
