@@ -5,8 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
 import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.store.node.LocalStorageCluster;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -47,15 +51,49 @@ class StorageMajorityTest {
     @Test
     void servesWithOneUnreadableManifestAndOneEmptyDisk(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
-            cluster.killNode("storage-0");
-            cluster.killNode("storage-1");
-            MoreFiles.deleteRecursively(
-                    cluster.getDirectory().resolve("storage-0/data"), RecursiveDeleteOption.ALLOW_INSECURE);
-            Files.writeString(cluster.getDirectory().resolve("storage-1/data/records/CURRENT"), "corrupt");
+            killAndDamageTwoNodes(cluster);
             List.of("storage-0", "storage-1").forEach(cluster::startNode);
 
             assertWritesResume(cluster);
         }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = WRITES_RESUME)
+    void servesWithOneUnreadableManifestAndOneEmptyDiskAfterAPowerLoss(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            killAndDamageTwoNodes(cluster);
+            Path mirror = cluster.getDirectory().resolve("storage-1/data/records.mirror");
+            try (DirectoryStream<Path> markers = Files.newDirectoryStream(mirror, "BOOT-*")) {
+                Files.move(markers.iterator().next(), mirror.resolve("BOOT-earlier"));
+            }
+            List.of("storage-0", "storage-1").forEach(cluster::startNode);
+
+            assertWritesResume(cluster);
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "no storage majority completed the request for key missed")
+    void readsKeyThatANodeWithoutAnyReserveMissed(@TempDir Path directory) throws Exception {
+        try (LocalStorageCluster cluster = new LocalStorageCluster(directory, 3)) {
+            cluster.stopNode(0);
+            cluster.startNode(cluster.getConfig(0).withReservedBytes(Long.MAX_VALUE));
+            cluster.awaitUp(0);
+            cluster.createClient(Duration.ofSeconds(30)).putObject("missed", ByteString.copyFromUtf8("content"));
+            cluster.stopNode(1);
+
+            assertThat(cluster.createClient(Duration.ofSeconds(5)).getObject("missed"))
+                    .isPresent();
+        }
+    }
+
+    private static void killAndDamageTwoNodes(TestCluster cluster) throws IOException {
+        cluster.killNode("storage-0");
+        cluster.killNode("storage-1");
+        MoreFiles.deleteRecursively(
+                cluster.getDirectory().resolve("storage-0/data"), RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.writeString(cluster.getDirectory().resolve("storage-1/data/records/CURRENT"), "corrupt");
     }
 
     private static void assertWritesResume(TestCluster cluster) throws InterruptedException {

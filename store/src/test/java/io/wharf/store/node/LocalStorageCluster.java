@@ -77,7 +77,7 @@ public final class LocalStorageCluster implements AutoCloseable {
                 + getAddress(node).getPort();
     }
 
-    void startNode(StorageNodeConfig config) {
+    public void startNode(StorageNodeConfig config) {
         nodes.put(config.nodeIndex(), StorageNode.startNode(config, transport));
     }
 
@@ -122,7 +122,7 @@ public final class LocalStorageCluster implements AutoCloseable {
         return nodes.get(node).getStatus();
     }
 
-    void awaitUp(int node) {
+    public void awaitUp(int node) {
         await().atMost(Duration.ofMinutes(1)).until(() -> getStatus(node).state() == StorageNodeStatus.State.UP);
     }
 
