@@ -15,6 +15,6 @@
 
 **Limit.** If the node's machine also crashes between the damage and the refill of the other disk, the mirror is not used, and `--accept-data-loss` is still needed.
 
-**Cost.** One unsynced write for each batch, the disk space of the metadata again, and one copy of it at each start.
+**Cost.** One unsynced write for each batch, the disk space of the metadata again, and one copy of it at each start. In one run on 32 cores with a load average of 110, the median batch of 32 KiB took 709 instead of 643 µs, and copying 500,000 keys took 5.9 s.
 
 **Tests.** `MetadataDamageTest`, `MirroredRowStoreTest`, and `StorageMajorityTest.servesWithOneUnreadableManifestAndOneEmptyDisk` with killed processes.

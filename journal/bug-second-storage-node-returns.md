@@ -8,4 +8,6 @@
 
 **Failed attempt.** At first an empty node waited too. The simulation then deadlocked, because the paired replica cannot rejoin beside a disk that predates a purge.
 
+**Result and cost.** With separate processes on one loaded machine and continuous inserts of 20 kB, the second return paused writes for at most 0.2 s in 8 runs. That node was `up` after 2 to 50 s, because it waits while the pair reads each missed key.
+
 **Test.** `RecoveryScenarioTest.keepsServingWhenSecondNodeReturnsBeforeThePairHasSynchronised`.

@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
  * removes it from the logs and tables. The second rewrites its blob file, which by then holds little live content.
  */
 final class ContentEraser {
+    static final String MARKER_NAME = "ERASED";
+
     private static final Logger LOG = LoggerFactory.getLogger(ContentEraser.class);
     private static final Duration PASS_INTERVAL = Duration.ofHours(11);
     private static final int MAX_COMPACTION_COUNT = 4;
@@ -30,7 +32,7 @@ final class ContentEraser {
         this.directory = directory;
         this.rows = rows;
         this.isNodeUp = isNodeUp;
-        this.markerFile = directory.getRecordsPath().resolve("ERASED");
+        this.markerFile = directory.getRecordsPath().resolve(MARKER_NAME);
     }
 
     /** Runs a pass if one is due, and deletes the corrupt records that the node has replaced. */

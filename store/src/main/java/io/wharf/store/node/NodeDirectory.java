@@ -116,12 +116,22 @@ final class NodeDirectory {
             }
             Files.move(salvaged, getRecordsPath(), StandardCopyOption.ATOMIC_MOVE);
         }
-        return openSubdirectory(getRecordsPath().getFileName().toString());
+        return openDatabaseDirectory(getRecordsPath().getFileName().toString());
+    }
+
+    /** A new database holds no deleted content, so its creation counts as its first erasure. */
+    private Path openDatabaseDirectory(String name) throws IOException {
+        boolean isNew = Files.notExists(config.directory().resolve(name));
+        Path path = openSubdirectory(name);
+        if (isNew) {
+            MoreFiles.touch(path.resolve(ContentEraser.MARKER_NAME));
+        }
+        return path;
     }
 
     Path createSalvageDirectory() throws IOException {
         deleteSalvageDirectory();
-        return openSubdirectory(SALVAGING_NAME);
+        return openDatabaseDirectory(SALVAGING_NAME);
     }
 
     void deleteSalvageDirectory() throws IOException {
