@@ -1,6 +1,6 @@
 CREATE TABLE sales AS SELECT i AS id, (i * 0.01)::numeric(10,2) AS amount, nullif(i % 3, 2) AS kind, i % 2 AS parity, to_jsonb(i) AS document, time '00:00' + i * interval '2 h' AS opened FROM generate_series(1, 11) i;
 CREATE TABLE events AS SELECT generate_series(timestamp '2024-01-27', '2024-04-02', '7 h') AS created;
-INSERT INTO events VALUES (NULL);
+INSERT INTO events VALUES (NULL), ('infinity'), ('infinity'), ('-infinity');
 -- A RANGE offset keeps all of its digits.
 SELECT id, count(*) OVER (ORDER BY sum(amount) RANGE 0.015 PRECEDING) FROM sales GROUP BY id;
 SELECT id, count(*) OVER (ORDER BY amount::numeric(38,2) DESC RANGE BETWEEN '0.014' FOLLOWING AND 0.036 FOLLOWING) FROM sales;

@@ -282,8 +282,10 @@ final class AggregatePrinter {
                 + expressions.printExpression(Lowering.lowerCalendarLimit(key, kind, offset)) + ") OVER ("
                 + printPartitionAndOrder(call) + "ROWS UNBOUNDED PRECEDING)";
         String alias = limitAliases.computeIfAbsent(limitSql, _ -> "frame_limit_" + limitAliases.size());
-        Expression limit =
-                expressions.wrapFragment(alias, SqlType.of(key.symbol().type().kind()));
+        // No interval leads to an infinite limit, and any offset leaves an infinite key unchanged.
+        Expression limit = expressions.wrapFragment(
+                "CASE WHEN isfinite(%1$s) THEN %1$s END".formatted(alias),
+                SqlType.of(key.symbol().type().kind()));
         return new Expression.Coalesce(
                 SqlType.INTERVAL, List.of(Lowering.lowerCalendarOffset(key, kind, limit), offset));
     }
