@@ -1,7 +1,8 @@
 # Six tests had been loosened
 
 Found by a model's review of the history. The stricter forms below found no defect. A second model rejected four of the first replacements as weaker than the originals:
-a comparison to 12 decimals, no bound on a series of steps, named statements in only 500 requests of a session, and clients that still skipped a node.
+a comparison to 12 decimals, no bound on a series of steps, named statements in only 500 requests of a session, and clients that still skipped a node. A third model accepted the present forms,
+except that of a6e9bd24: a single step may still read 1,000 rows, and only removing the read-ahead would restore its bound.
 
 | Commit | What it loosened | Now |
 |---|---|---|

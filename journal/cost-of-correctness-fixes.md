@@ -23,6 +23,22 @@ virtual cores waited for it during a run. Each cell lists three runs in order.
 In the quiet runs, the median ingest commit takes about 1 ms longer. The likely cause is the [confirmation before each `COPY`](bug-unconfirmed-snapshot-skips-row.md).
 The noise hides any other difference below about a factor of two, and both builds missed 200 ms in some bursts or closed loops.
 
+## The realistic profile
+
+After the [verification of cached files](bug-silent-cache-damage.md) and the storage mirror: `bench mixed --rows 5000000`, with 20 s of warm-up, 24 cores for the cluster and 8 for the client.
+
+| | b6e398dd | 33c49d14 |
+|---|---|---|
+| CPU wait, s | 21, 1, 19 | 4, 3, 1 |
+| Ingest p50 after the MERGE, ms | 6.9, 4.9, 6.3 | 6.8, 7.0, 7.0 |
+| Ingest p99 during the MERGE, ms | 43, 26, 25 | 32, 40, 29 |
+| Dashboard p99 during the MERGE, ms | 3.8, 4.0, 4.7 | 4.7, 4.9, 4.3 |
+| MERGE, s | 1.91, 1.54, 1.81 | 1.69, 1.79, 1.78 |
+| Burst p99, ms | 125, 129, 168 | 91, 73, 89 |
+| Closed loop, 1,000 queries/s | 37, 50, 37 | 36, 38, 37 |
+
+Against the release's one quiet run, the median ingest commit takes 2 ms longer, and the closed loop has a quarter less throughput.
+
 ## TPC-H
 
 `bench tpch --scale-factor 3 --repetitions 1`, with `local.pin_cores = false`.

@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -59,12 +61,18 @@ class SharedDataTest {
         assertThat(cluster.runPsql("dashboards-0", query)).isEqualTo(expectedOutput);
 
         cluster.stopCluster();
-        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(10).containsOnly("down");
+        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(11).containsOnly("down");
         cluster.startCluster();
 
         assertThat(cluster.readStatus().findValuesAsText("state")).containsOnly("up");
         assertThat(cluster.runPsql("science-0", query)).isEqualTo(expectedOutput);
         assertThat(cluster.runWharf("verify")).contains("no problems");
+    }
+
+    @Test
+    void onlyTheOwnerCanReadAStorageDirectory() throws IOException {
+        assertThat(Files.getPosixFilePermissions(cluster.getDirectory().resolve("storage-0")))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
 
     @Test

@@ -5,10 +5,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
+import io.wharf.server.config.PrivateFiles;
 import io.wharf.store.node.StorageNode;
 import io.wharf.store.node.StorageNodeConfig;
 import io.wharf.store.protocol.Witnesses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,7 +41,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
     /** Prepares the directory for a new cluster. */
     public void formatDirectory() {
         try {
+            PrivateFiles.createDirectory(getDataDirectory(directory));
             StorageNode.formatDirectory(createNodeConfig());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         } catch (IllegalStateException exception) {
             throw new UsageException(String.valueOf(exception.getMessage()), exception);
         }
@@ -47,6 +52,7 @@ public record StorageProcess(Configuration configuration, int index, Path direct
 
     /** Returns when the node has been closed, or throws the failure that stopped it. */
     public void runNode(NodeRuntime runtime, boolean trustDisk, boolean acceptDataLoss) throws IOException {
+        PrivateFiles.createDirectory(getDataDirectory(directory));
         RpcTransport transport = runtime.addService(StoreConnection.createTransport(configuration));
         StorageNode node = runtime.addService(
                 StorageNode.startNode(createNodeConfig().withOverrides(trustDisk, acceptDataLoss), transport));
