@@ -2,7 +2,9 @@
 
 **Found by** `SuiteRunner`, whose [earlier results](public-suites.md) left different rows without an explanation, and whose tables
 never left the tail. It now flushes after each write on request. We ran PostgreSQL 18.6's and DuckDB 2.0.0's suites that way, on
-both executors, and read each failure. There was no XX000 and no crash. sqllogictest was not run again.
+both executors, and read each failure. There was no XX000 and no crash. A second run gave the same counts of different rows. A sample of
+2.5% of sqllogictest's queries ran on flushed tables until a time limit, through `evidence` and part of `index` (at least 117
+files), without a wrong row.
 
 ## Different rows: 10 statements
 
