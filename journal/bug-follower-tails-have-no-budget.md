@@ -13,4 +13,4 @@
 **Still open.** While flushes lag, a follower holds up to the owners' limits. Deletion masks are in no budget. Refusing the database on that node was considered and not built:
 open snapshots keep the rows anyway, and a maintenance node that refused it would never flush them.
 
-**Test.** `FollowerHeapTest`, whose second test is expected to fail.
+**Test.** `FollowerHeapTest`, whose tests for lagging flushes and for masks are expected to fail.

@@ -7,6 +7,11 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.maintenance.MaintenanceService;
+import io.wharf.table.Segment;
+import io.wharf.table.TableWriter;
+import io.wharf.table.Workspace;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +54,51 @@ class FollowerHeapTest extends InProcessCluster {
                     .isLessThan(3 * MAX_TAIL_BYTES);
         } catch (WharfException refusal) {
             assertThat(refusal.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        }
+    }
+
+    /** A random half of the rows is deleted, so no encoding of the masks takes less than one bit for each row. */
+    @Test
+    @KnownIssue(failurePattern = "the bytes of deletion masks on the follower")
+    void followerBoundsItsDeletionMasks() {
+        CounterTable writer = owner.createCounters("deletions");
+        writer.putRange(0, 2_000_000, 1);
+        long tableId = deleteRandomRows(writer);
+        try (PinnedSnapshot snapshot = follower.openCounters("deletions").acquireSnapshot()) {
+            long maskBytes = snapshot.getState().getTable(tableId).getSegments().stream()
+                    .filter(segment -> segment.deletions().getDeletedCount() > 0)
+                    .mapToLong(segment -> segment.data().getRowCount() / Byte.SIZE)
+                    .sum();
+            assertThat(maskBytes)
+                    .as("the bytes of deletion masks on the follower")
+                    .isLessThan(3 * MAX_TAIL_BYTES);
+        } catch (WharfException refusal) {
+            assertThat(refusal.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+        }
+    }
+
+    /** Returns the id of the table. */
+    private static long deleteRandomRows(CounterTable counters) {
+        Random random = new Random(1);
+        try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
+            long tableId = snapshot.getState()
+                    .getCatalog()
+                    .getRelations()
+                    .iterator()
+                    .next()
+                    .id();
+            long[] addresses = snapshot.getState().getTable(tableId).getSegments().stream()
+                    .map(Segment::data)
+                    .flatMapToLong(
+                            data -> LongStream.range(data.getFirstRowId(), data.getFirstRowId() + data.getRowCount()))
+                    .filter(_ -> random.nextBoolean())
+                    .toArray();
+            try (TableWriter writer = Workspace.begin(snapshot.getState())
+                    .openWriter(tableId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+                var _ = writer.deleteRows(addresses, addresses.length);
+                counters.commitWorkspace(writer.finish());
+            }
+            return tableId;
         }
     }
 
