@@ -8,7 +8,7 @@ Pairing refused every empty disk. But C has been complete since the exclusion, h
 
 **Test.** `RecoveryScenarioTest.refillsEmptyExcludedDiskFromTheOnlyRunningNode`.
 
-## A and W are down: fixed by a second witness
+## A and W are down: must not serve
 
 With one witness, B and C must not serve:
 
@@ -16,11 +16,11 @@ With one witness, B and C must not serve:
 2. Both stop, and B's disk is rolled back to before x.
 3. A, B and W start.
 
-Their disks are exactly those of a run without x, in which two nodes and all witnesses must serve. They would report x as absent. A second model-run developer checked this history, and gave local clusters a second witness, as the manual already advised for several hosts.
+Their disks are exactly those of a run without x, in which two nodes and all witnesses must serve. They would report x as absent. A second model-run developer checked this history. A second witness avoids the outage.
 
-**Cost.** One more process with a heap of 256 MiB, and two ports. A pairing needs both witnesses.
+**Failed attempt.** Commit 437bb267 gave local clusters a second witness, and this case then served. But a pairing needs all witnesses, so a script that replaces a disk and starts the documented nodes by name no longer finished. We reverted it.
 
-**Test.** `StorageMajorityTest.servesWithoutOneWitnessAndOneNode`.
+**Test.** `StorageMajorityTest.servesWithoutTheOnlyWitnessAndOneNode` is expected to fail.
 
 ## A was excluded, B and C stop, and A and B start: must not serve
 

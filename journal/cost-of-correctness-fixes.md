@@ -39,6 +39,16 @@ After the [verification of cached files](bug-silent-cache-damage.md) and the sto
 
 Against the release's one quiet run, the median ingest commit takes 2 ms longer, and the closed loop has a quarter less throughput.
 
+## Floods of the owner's group
+
+`bench overload --rows 1000000 --group INGEST --floods COPIES,COMMITS,CONNECTIONS --seconds 10`, on the same cores. One more run of b6e398dd exceeded our time limit. No flood was large enough to be refused.
+
+| p99 of `etl` commits, ms | b6e398dd | 09d711d2 |
+|---|---|---|
+| 20 large copies | 26, 34 | 54, 26, 22 |
+| 1,000 clients of single rows | 11, 8 | 10, 11, 10 |
+| 100 clients of new connections | 8, 9 | 12, 10, 14 |
+
 ## TPC-H
 
 `bench tpch --scale-factor 3 --repetitions 1`, with `local.pin_cores = false`.

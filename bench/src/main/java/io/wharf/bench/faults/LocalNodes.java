@@ -28,7 +28,7 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
         }
 
         boolean isWitness() {
-            return id.equals("witness") || id.equals("witness2");
+            return id.equals("witness");
         }
     }
 

@@ -61,7 +61,7 @@ class SharedDataTest {
         assertThat(cluster.runPsql("dashboards-0", query)).isEqualTo(expectedOutput);
 
         cluster.stopCluster();
-        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(11).containsOnly("down");
+        assertThat(cluster.readStatus().findValuesAsText("state")).hasSize(10).containsOnly("down");
         cluster.startCluster();
 
         assertThat(cluster.readStatus().findValuesAsText("state")).containsOnly("up");

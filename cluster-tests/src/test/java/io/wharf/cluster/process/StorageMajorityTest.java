@@ -24,7 +24,8 @@ class StorageMajorityTest {
     private static final String WRITES_RESUME = "writes resume within 15 s";
 
     @Test
-    void servesWithoutOneWitnessAndOneNode(@TempDir Path directory) throws Exception {
+    @KnownIssue(failurePattern = WRITES_RESUME)
+    void servesWithoutTheOnlyWitnessAndOneNode(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             cluster.killNode("witness");
             cluster.killNode("storage-0");

@@ -24,9 +24,6 @@ public record ClusterLayout(int formatVersion, String user, String password, int
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_PORT = 65_535;
 
-    /** With two, a witness and a storage node may fail together. The ids have no hyphen, unlike those of any compute node. */
-    private static final List<String> WITNESS_IDS = List.of("witness", "witness2");
-
     public ClusterLayout {
         if (formatVersion != FORMAT_VERSION) {
             throw new UsageException(
@@ -88,18 +85,14 @@ public record ClusterLayout(int formatVersion, String user, String password, int
         return layout;
     }
 
-    /** Returns the witnesses in the order of their indexes. */
-    List<LocalNode> listWitnesses() {
-        return nodes.stream().filter(LocalNode::isWitness).toList();
-    }
-
     boolean lacksWitness() {
-        return nodes.stream().anyMatch(LocalNode::isStorage) && listWitnesses().size() < WITNESS_IDS.size();
+        return nodes.stream().anyMatch(LocalNode::isStorage) && nodes.stream().noneMatch(LocalNode::isWitness);
     }
 
+    /** The id has no index, so it differs from those of a compute group with the same name. */
     ClusterLayout addWitness() {
         LocalNode witness = new LocalNode(
-                WITNESS_IDS.get(listWitnesses().size()),
+                LocalNode.WITNESS_ROLE,
                 LocalNode.WITNESS_ROLE,
                 LocalNode.WITNESS_ROLE,
                 LocalNode.LOOPBACK_HOST,

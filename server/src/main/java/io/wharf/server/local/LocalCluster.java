@@ -193,8 +193,7 @@ public final class LocalCluster {
     public void removeNode(String nodeId) throws IOException {
         LocalNode node = directory.readLayout().getNode(nodeId);
         if (node.isWitness()) {
-            throw new UsageException(
-                    "a witness cannot be removed; to replace it, stop it and delete " + nodeId + "/data");
+            throw new UsageException("the witness cannot be removed; to replace it, stop it and delete witness/data");
         }
         if (node.isStorage()) {
             // The move may need a stopped node, so it must not hold the lock that start-node takes.
@@ -295,7 +294,7 @@ public final class LocalCluster {
         }
         layout = layout.growGroups(nodeCounts);
         // Running nodes would not learn the witness's address.
-        while (layout.lacksWitness() && findProcesses(layout.nodes()).isEmpty()) {
+        if (layout.lacksWitness() && findProcesses(layout.nodes()).isEmpty()) {
             layout = layout.addWitness();
         }
         directory.writeCluster(layout, configuration);

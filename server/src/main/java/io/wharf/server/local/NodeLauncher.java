@@ -175,8 +175,7 @@ final class NodeLauncher {
                 "--dir=" + directory.getNodeDirectory(node).path(),
                 "--http-port=" + node.httpPort()));
         if (!node.isCompute()) {
-            arguments.add(
-                    "--index=" + (node.isWitness() ? layout.listWitnesses().indexOf(node) : node.parseIndex()));
+            arguments.add("--index=" + (node.isWitness() ? 0 : node.parseIndex()));
             return arguments;
         }
         arguments.addAll(List.of(

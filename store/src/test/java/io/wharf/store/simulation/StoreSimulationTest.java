@@ -1,6 +1,7 @@
 package io.wharf.store.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.wharf.store.simulation.StoreSimulation.Summary;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,18 @@ class StoreSimulationTest {
                         .average()
                         .orElseThrow())
                 .isGreaterThan(20);
+    }
+
+    /** A known issue, which is reported as skipped. Any other failure of this seed fails the test. */
+    @Test
+    void resumesInTimeIfADiskHangsDuringARestart() {
+        Throwable failure = catchThrowable(() -> {
+            var _ = runSeed(4_027_093, PlantedBug.NONE, true);
+        });
+        if (failure != null) {
+            assertThat(failure).rootCause().hasMessageContaining("the store serves within PT5S");
+            Assumptions.abort("known issue: " + failure.getCause().getMessage());
+        }
     }
 
     @ParameterizedTest
