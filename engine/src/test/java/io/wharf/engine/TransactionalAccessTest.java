@@ -85,7 +85,7 @@ class TransactionalAccessTest extends AccessTestBase {
             local.execute("GRANT SELECT ON accounts TO PUBLIC");
             assertThat(first.query("TABLE accounts")).hasSize(2);
             local.execute("REVOKE " + privilege + " FROM PUBLIC");
-            awaitDenial(first, "TABLE accounts");
+            awaitDenial(first, "TABLE public.accounts");
             first.execute("ROLLBACK");
         }
     }
