@@ -97,7 +97,8 @@ final class QueryHandler implements AutoCloseable {
             case 'H' -> writer.flushMessages();
             case 'F' -> throw WharfException.createUnsupported("the function call message");
             // The client may still be sending the data of a COPY that has failed.
-            case 'd', 'c', 'f' -> {}
+            case 'd' -> {}
+            case 'c', 'f' -> reader.shrinkBuffer();
             default -> throw reader.loseFraming("invalid frontend message type " + (int) type);
         }
     }

@@ -5,6 +5,7 @@ import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
 import io.wharf.data.format.OutputBuffer;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import java.util.Base64;
 import java.util.List;
 
 /** A client that sends arbitrary messages, and describes each response as its type and its most telling field. */
-public final class RawClient implements AutoCloseable {
+public final class RawClient implements Closeable {
     final Socket socket;
     final OutputBuffer pending = new OutputBuffer(0);
     /** The body of BackendKeyData. */
@@ -57,7 +58,7 @@ public final class RawClient implements AutoCloseable {
         return addMessage('P', "", sql, (short) 0).addMessage('B', portalName, "", (short) 0, (short) 0, (short) 0);
     }
 
-    void sendPending() throws IOException {
+    public void sendPending() throws IOException {
         socket.getOutputStream().write(pending.toByteArray());
         pending.truncate(0);
     }

@@ -3,7 +3,9 @@ package io.wharf.cluster.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.io.Closer;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.pgwire.RawClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -124,6 +127,23 @@ class SessionHeapTest {
         }
         assertThat(copies.getFirst().endCopy()).isEqualTo(50);
         expectRefusal(copies.getLast()::endCopy);
+    }
+
+    /** A client sends the rest of its data after the error of its COPY. */
+    @Test
+    void idleConnectionsReleaseDiscardedCopyData() throws IOException, SQLException {
+        Map<String, String> environment = cluster.createClientEnvironment(NODE);
+        try (Closer clients = Closer.create()) {
+            for (int index = 0; index < 2800; index++) {
+                RawClient client = clients.register(new RawClient(Integer.parseInt(environment.get("PGPORT"))));
+                assertThat(client.logIn("admin", "wharf", environment.get("PGPASSWORD"), ""))
+                        .endsWith("Z I");
+                client.addMessage('d', (Object) new byte[70_000])
+                        .addMessage('c')
+                        .sendPending();
+            }
+            assertThat(cluster.queryLong(NODE, "SELECT count(*) FROM items")).isZero();
+        }
     }
 
     @Test
