@@ -6,13 +6,13 @@ EXISTS (... p.id + 1 = s.id AND s.quantity > 0)`, did not finish on 500,000 rows
 **Cause.** In the first, DuckDB joins all matching pairs before it removes duplicates. In the second, our barrier for the
 fallible addition put the condition on the outer row first, which is a cross product.
 
-**Fix.** `ExistsLowering` reduces the inner rows to the minimum and maximum of each key. `EvaluationBarriers` applies a fallible
-correlation key before the other correlated conditions. An EXISTS with two inequalities and a frequent key still enumerates its
-pairs.
+**Fix.** `EvaluationBarriers` applies a fallible
+correlation key before the other correlated conditions. The first form is still open.
 
-**Cost.** Such an EXISTS aggregates all inner rows, even for few outer rows.
+**Failed attempt.** Commit 7d12759f reduced the inner rows to the minimum and maximum of each key, which made the first form linear. But on 32 cores, TPC-H's query 21 at scale factor 3 then spilled
+19 GB and did not finish, instead of taking 0.35 s. With 4 configured processors it finished. We removed the reduction without finding the cause.
 
-**Test.** `QuadraticPlanTest`.
+**Test.** `QuadraticPlanTest`. `QueryKnownIssuesTest.existsWithAnInequalityStopsAtFirstMatch` is expected to fail.
 
 ## Joins on OR, and IN of rows
 

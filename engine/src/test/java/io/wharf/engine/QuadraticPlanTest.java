@@ -41,16 +41,6 @@ class QuadraticPlanTest extends EngineTestBase {
     }
 
     @Test
-    void testsExistenceByFrequentKeyAndInequality() {
-        local.execute("""
-                SET enable_local_executor = off;
-                CREATE TABLE t AS SELECT i AS id, i % 2 AS k FROM generate_series(1, 1000000) i""");
-        String query = "SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND ";
-        assertThat(local.queryValue(query + "b.id <> a.id)")).isEqualTo("1000000");
-        assertThat(local.queryValue(query + "b.id > a.id)")).isEqualTo("999998");
-    }
-
-    @Test
     void joinsSubqueryOnComputedKeyBesideOuterCondition() {
         local.execute("""
                 SET enable_local_executor = off;

@@ -40,10 +40,10 @@ class QueryKnownIssuesTest {
 
     @Test
     @KnownIssue(failurePattern = "statement timeout|allocate|memory")
-    void existsWithTwoInequalitiesStopsAtFirstMatch() throws SQLException {
+    void existsWithAnInequalityStopsAtFirstMatch() throws SQLException {
         assertThat(queryValue("""
-                WITH t AS (SELECT i AS id, i % 2 AS k, i % 7 AS c FROM generate_series(1, 1000000) i)
-                SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.id <> a.id AND b.c <> a.c)""", Duration.ofSeconds(10))).isEqualTo("1000000");
+                WITH t AS (SELECT i AS id, i % 2 AS k FROM generate_series(1, 1000000) i)
+                SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.id <> a.id)""", Duration.ofSeconds(10))).isEqualTo("1000000");
     }
 
     @Test

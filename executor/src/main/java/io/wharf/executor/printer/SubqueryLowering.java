@@ -47,8 +47,7 @@ final class SubqueryLowering {
                 }
             }
         });
-        Plan reduced = Plans.rewriteExpressions(
-                plan, part -> ExistsLowering.lowerExists(part, lowering::isCorrelated, lowering::createSymbol));
+        Plan reduced = Plans.rewriteExpressions(plan, part -> ExistsLowering.lowerExists(part, lowering::isCorrelated));
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
         Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(reduced), lowering::lowerArray);
         return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);
