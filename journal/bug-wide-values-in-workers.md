@@ -11,8 +11,10 @@ for the remaining rows. A series is printed as the starts of its blocks of 256 v
 would not do, because calendar steps accumulate their clipping at the end of a month. A single value that exceeds the heap still
 ends the worker.
 
-**Cost.** A series of numerics or timestamps is stepped through twice. DuckDB does not count the results of a function, so those
-of one chunk are limited to 1 GiB.
+**Cost.** A series of numerics or timestamps is stepped through twice. The results of a function for one chunk are limited to 1 GiB.
+
+**Still open.** If those results exceed DuckDB's memory limit, its exception is not caught, and the worker aborts. With a limit of 250 MiB, 27 of 27 exports of 1,500 rows of 256 kB did so.
+No fix was tried. `LargeIntermediateValuesTest.streamsWideRows` is expected to fail.
 
 **Test.** `LargeIntermediateValuesTest`, `WideRowTest.functionsReadWideValues`, and `wide_values.sql` of `DifferentialTest` for
 the offsets of each type.

@@ -59,4 +59,6 @@ Against the release's one quiet run, the median ingest commit takes 2 ms longer,
 | The same, with the local executor off | 2.87, 2.90, 2.92 | 2.82, 2.67, 2.70 |
 | 13 other queries | 4.19, 4.59, 4.36 | 4.22, 4.23, 4.11 |
 
+Commit 9e321577 took 2.96, 3.58 and 3.71 s for the 22 queries, with a CPU wait of 1, 37 and 99 s. Shortly before, not alternately, b6e398dd took 2.90, 3.13 and 3.00 s.
+
 Disabling the [join filters](bug-distinct-on-join-filter.md) costs nothing visible at this size. Larger tables, and selective joins on their sort order, were not measured.
