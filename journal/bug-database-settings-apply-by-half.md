@@ -1,17 +1,18 @@
-# ALTER DATABASE ... SET is not atomic with its query string (partly open)
+# ALTER DATABASE ... SET was not atomic with its query string
 
 **Found by** a model-run tester of the fix for roles and tables.
 
 **Symptoms.** A string changed the owner group of two databases while the first target was paused. It got 40003, and only the second change was missing.
 
-**Cause.** Each setting is a separate write after the commit, and the first failure omitted the rest.
+**Cause.** Each setting was a separate write after the commit, so a crash or a failed write omitted it.
 
-**Fix.** Once any part may have committed, all settings are attempted. A crash or a failed write can still omit one; the client then gets 40003 or no answer.
+**Fix.** Settings commit in the access policy, which is already atomic with the database's commit. Any node that reads the policy moves them to the topology or the root.
+Between the read and the write of its compare-and-swap, it checks that the policy still lists the setting, so a paused node cannot overwrite a later one.
+A backup copies the list, and the restored cluster applies it.
 
-**Not done.** The pending policy could carry the settings. Every node that reads the policy would then write the topology and log roots, with a guard
-against overwriting a later `ALTER DATABASE`, and one unwritable root would block all changes of roles. That was designed but not built. Refusing such
-strings would break setup scripts.
+**Failed attempts.** Attempting all settings after the first failure did not survive a crash. Keeping the policy pending until its settings are written was
+rejected, because one unwritable root would block all changes of roles.
 
-**Cost.** None.
+**Cost.** Two more puts and several reads for each setting, which now also waits for a pending policy. The policy has a new optional field.
 
-**Test.** `DatabaseSettingFaultTest`; its second test is expected to fail.
+**Test.** `DatabaseSettingFaultTest`.

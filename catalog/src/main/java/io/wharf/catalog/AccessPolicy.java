@@ -6,11 +6,13 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +20,67 @@ import org.jspecify.annotations.Nullable;
  * learns of any change with one request.
  *
  * @param accessLists by object key; an object without an entry has the default list of its kind
- * @param pendingPolicy optional, and present only in the stored object; the other methods that return a policy omit it
+ * @param pendingPolicy optional, and present only in the stored object; a change of roles or access lists omits it
+ * @param unappliedSettings the committed settings that the topology or a log root may still lack, oldest first
+ * @param recentChangeIds the ids of the last transactions, by which a repeated write recognizes that it has applied
  */
 public record AccessPolicy(
         Map<String, Role> roles,
         Map<String, AccessList> accessLists,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PendingPolicy pendingPolicy) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PendingPolicy pendingPolicy,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DatabaseSetting> unappliedSettings,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recentChangeIds) {
     public static final AccessPolicy EMPTY = new AccessPolicy(Map.of(), Map.of());
 
+    private static final int MAX_RECENT_CHANGE_COUNT = 64;
+
+    /** Both lists are optional in the stored object. */
+    public AccessPolicy {
+        unappliedSettings = Objects.requireNonNullElse(unappliedSettings, List.of());
+        recentChangeIds = Objects.requireNonNullElse(recentChangeIds, List.of());
+    }
+
     public AccessPolicy(Map<String, Role> roles, Map<String, AccessList> accessLists) {
-        this(roles, accessLists, null);
+        this(roles, accessLists, null, List.of(), List.of());
     }
 
     public AccessPolicy withPendingPolicy(@Nullable PendingPolicy pending) {
-        return new AccessPolicy(roles, accessLists, pending);
+        return new AccessPolicy(roles, accessLists, pending, unappliedSettings, recentChangeIds);
+    }
+
+    public AccessPolicy withAccessLists(Map<String, AccessList> newLists) {
+        return new AccessPolicy(roles, newLists, null, unappliedSettings, recentChangeIds);
+    }
+
+    private AccessPolicy withRoles(Map<String, Role> newRoles) {
+        return new AccessPolicy(newRoles, accessLists, null, unappliedSettings, recentChangeIds);
+    }
+
+    public AccessPolicy withSettings(List<DatabaseSetting> settings) {
+        return new AccessPolicy(roles, accessLists, pendingPolicy, settings, recentChangeIds);
+    }
+
+    public AccessPolicy addSettings(List<DatabaseSetting> settings) {
+        return withSettings(Stream.concat(unappliedSettings.stream(), settings.stream())
+                .distinct()
+                .toList());
+    }
+
+    public AccessPolicy removeSetting(DatabaseSetting setting) {
+        return withSettings(unappliedSettings.stream()
+                .filter(other -> !other.equals(setting))
+                .toList());
+    }
+
+    public AccessPolicy recordChange(String changeId) {
+        return new AccessPolicy(
+                roles,
+                accessLists,
+                pendingPolicy,
+                unappliedSettings,
+                Stream.concat(Stream.of(changeId), recentChangeIds.stream())
+                        .limit(MAX_RECENT_CHANGE_COUNT)
+                        .toList());
     }
 
     public Optional<Role> findRole(String name) {
@@ -59,7 +108,7 @@ public record AccessPolicy(
     public AccessPolicy putRole(Role role) {
         Map<String, Role> newRoles = new TreeMap<>(roles);
         newRoles.put(role.name(), role);
-        return new AccessPolicy(newRoles, accessLists);
+        return withRoles(newRoles);
     }
 
     /** Removes a role and the memberships in it. */
@@ -69,18 +118,18 @@ public record AccessPolicy(
         newRoles.replaceAll((_, role) -> role.withParentRoles(role.parentRoles().stream()
                 .filter(parentName -> !parentName.equals(name))
                 .collect(Collectors.toUnmodifiableSet())));
-        return new AccessPolicy(newRoles, accessLists);
+        return withRoles(newRoles);
     }
 
     public AccessPolicy putAccessList(String objectKey, AccessList accessList) {
         Map<String, AccessList> newLists = new TreeMap<>(accessLists);
         newLists.put(objectKey, accessList);
-        return new AccessPolicy(roles, newLists);
+        return withAccessLists(newLists);
     }
 
     public AccessPolicy removeAccessLists(Predicate<String> objectKeyFilter) {
         Map<String, AccessList> newLists = new TreeMap<>(accessLists);
         newLists.keySet().removeIf(objectKeyFilter);
-        return new AccessPolicy(roles, newLists);
+        return withAccessLists(newLists);
     }
 }

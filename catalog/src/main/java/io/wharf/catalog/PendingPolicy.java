@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A policy that takes effect if a transaction of one database commits. That transaction replaces the database's decision id
  * {@code previousDecisionId} with {@code id}. A commit of any other replacement aborts both.
+ *
+ * @param policy its unapplied settings are only those of the transaction
  */
 public record PendingPolicy(
         String id, String databaseId, @Nullable String previousDecisionId, AccessPolicy policy) {
@@ -27,5 +29,10 @@ public record PendingPolicy(
                 DECISION_KEY,
                 previousDecisionId == null ? null : new AccessList(previousDecisionId, Map.of()),
                 new AccessList(decisionId, Map.of()));
+    }
+
+    /** Returns the policy that replaces {@code stored} once the transaction has committed. */
+    public AccessPolicy applyToPolicy(AccessPolicy stored) {
+        return policy.withSettings(stored.unappliedSettings()).addSettings(policy.unappliedSettings());
     }
 }

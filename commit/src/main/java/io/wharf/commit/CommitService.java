@@ -297,14 +297,30 @@ public final class CommitService implements AutoCloseable {
     public void setOwnerGroup(String databaseName, String groupName) {
         DatabaseRecord record = readDatabase(databaseName);
         String id = record.id();
-        NodeRecord target = NodeChooser.createForGroup(groupName)
-                .chooseNode(getTopology(), record)
-                .orElseThrow(() -> new WharfException(
-                        SqlState.UNDEFINED_OBJECT, "compute group \"%s\" has no running node".formatted(groupName)));
+        var _ = chooseOwner(record.withPreferredGroup(groupName));
         changeTopology(
                 "ALTER DATABASE",
                 topology -> topology.updateDatabases(
                         database -> database.id().equals(id), database -> database.withPreferredGroup(groupName)));
+        moveToPreferredGroup(id);
+    }
+
+    private NodeRecord chooseOwner(DatabaseRecord database) {
+        return NodeChooser.createForGroup(database.preferredGroup())
+                .chooseNode(getTopology(), database)
+                .orElseThrow(() -> new WharfException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "compute group \"%s\" has no running node".formatted(database.preferredGroup())));
+    }
+
+    /** Waits until a node of its preferred group owns the database {@code id}, unless it has been dropped. */
+    public void moveToPreferredGroup(String id) {
+        DatabaseRecord record =
+                node.membership().refreshTopology(Duration.ZERO).databases().get(id);
+        if (record == null || record.dropped()) {
+            return;
+        }
+        NodeRecord target = chooseOwner(record);
         try {
             node.peers()
                     .callPeer(
@@ -317,7 +333,7 @@ public final class CommitService implements AutoCloseable {
             throw new WharfException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                     "database \"%s\" now prefers group \"%s\", but node %s has not confirmed the takeover"
-                            .formatted(databaseName, groupName, target.getNodeId()),
+                            .formatted(record.name(), record.preferredGroup(), target.getNodeId()),
                     e);
         }
         node.membership().refreshTopology(Duration.ZERO);

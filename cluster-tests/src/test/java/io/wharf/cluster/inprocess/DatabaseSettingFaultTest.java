@@ -3,10 +3,12 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
-import io.wharf.cluster.harness.KnownIssue;
+import io.wharf.commit.log.HistoryRetention;
 import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
 import io.wharf.engine.api.SessionClient;
@@ -15,46 +17,162 @@ import io.wharf.executor.QueryExecutor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Storage fails while one query string changes the settings of two databases. */
+/** A node or storage fails while a query string changes the settings of databases. */
 class DatabaseSettingFaultTest extends InProcessCluster {
+    private static final String POLICY_KEY = "catalog/access-policy";
+    private static final String SET_RETENTIONS =
+            "ALTER DATABASE a SET history_retention = '1 day'; ALTER DATABASE b SET history_retention = '1 day'";
+
+    private final Map<InProcessNode, Engine> engines = new ConcurrentHashMap<>();
+    private InProcessNode node;
+    private InProcessNode otherNode;
+    private List<CounterTable> tables;
+    private String firstRootKey;
+
+    @BeforeEach
+    void createDatabases() {
+        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
+        node = startNode("ingest-0");
+        otherNode = startNode("etl-0");
+        tables = List.of(otherNode.createCounters("a"), otherNode.createCounters("b"));
+        firstRootKey = tables.getFirst().database.getId() + "/root";
+    }
+
+    @AfterEach
+    void closeEngines() {
+        engines.values().forEach(Engine::close);
+    }
+
     @Test
     void appliesLaterSettingAfterUnconfirmedOne() {
-        assertThat(changeRetentions(FaultyStore.LOSE_RESPONSE)).containsExactly(true, true);
+        node.store.injectAlways(FaultyStore.Operation.WRITE, firstRootKey, FaultyStore.LOSE_RESPONSE);
+        try {
+            executeString(node, SET_RETENTIONS);
+        } catch (WharfException e) {
+            assertThat(e.getSqlState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+        }
+        assertThat(readRetentionDays()).containsExactly(1L, 1L);
     }
 
     @Test
-    @KnownIssue(failurePattern = "all settings or none")
-    void appliesAllSettingsOrNone() {
-        assertThat(changeRetentions(FaultyStore.LOSE_REQUEST).stream().distinct())
-                .as("all settings or none")
-                .hasSize(1);
+    void anotherNodeAppliesMissingSetting() {
+        node.store.injectAlways(FaultyStore.Operation.WRITE, firstRootKey, FaultyStore.LOSE_REQUEST);
+        assertOutcomeUnknown(SET_RETENTIONS);
+        executeString(otherNode, "");
+        waitUntilAsserted(() -> assertThat(readRetentionDays()).containsExactly(1L, 1L));
     }
 
-    /** Injects {@code fault} for the first database, and returns whether each database has its setting. */
-    private List<Boolean> changeRetentions(FaultyStore.Fault fault) {
-        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
-        InProcessNode node = startNode("ingest-0");
-        List<CounterTable> tables = List.of(node.createCounters("a"), node.createCounters("b"));
-        node.store.injectAlways(
-                FaultyStore.Operation.WRITE, tables.getFirst().database.getId() + "/root", fault);
-        try (Engine engine = new Engine(
-                        catalog,
-                        node.service,
-                        Reflection.newProxy(QueryExecutor.class, (_, _, _) -> null),
-                        (_, _) -> Optional.empty(),
-                        EngineOptions.createDefault(node.nodeId, "ingest"));
-                SqlSession session = engine.openSession(
-                        "admin", "a", 1, Map.of(), Reflection.newProxy(SessionClient.class, (_, _, _) -> null))) {
-            for (SqlSession.ParsedStatement statement : session.parseStatements(
-                    "ALTER DATABASE a SET history_retention = '1 day'; ALTER DATABASE b SET history_retention = '1 day'")) {
+    @Test
+    void failureBeforeCommitAppliesNoSetting() {
+        node.store.injectAlways(FaultyStore.Operation.WRITE, POLICY_KEY, FaultyStore.LOSE_RESPONSE);
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> executeString(node, SET_RETENTIONS + "; CREATE SCHEMA s"));
+        executeString(otherNode, "CREATE ROLE r");
+        assertThat(readRetentionDays()).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void settingsFollowCommittedSchemaChange() {
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> request.get());
+        for (String key : List.of(POLICY_KEY, "/root", "catalog/topology")) {
+            node.store.injectAlways(FaultyStore.Operation.WRITE, key, FaultyStore.LOSE_REQUEST);
+        }
+        assertOutcomeUnknown(SET_RETENTIONS + "; ALTER DATABASE b SET owner_group = 'ingest'; CREATE SCHEMA s");
+        executeString(otherNode, "DROP SCHEMA s");
+        waitUntilAsserted(() -> {
+            assertThat(readRetentionDays()).containsExactly(1L, 1L);
+            assertThat(catalog.readTopology().findDatabase("b").orElseThrow().preferredGroup())
+                    .isEqualTo("ingest");
+        });
+    }
+
+    @Test
+    void unwritableRootBlocksNoOtherChange() {
+        node.store.injectAlways(FaultyStore.Operation.WRITE, firstRootKey, FaultyStore.LOSE_REQUEST);
+        assertOutcomeUnknown(SET_RETENTIONS);
+        executeString(node, "CREATE ROLE r; ALTER DATABASE b SET history_retention = '2 days'; CREATE SCHEMA s");
+        executeString(node, "GRANT CREATE ON DATABASE b TO r");
+        executeString(node, "DROP OWNED BY r; DROP ROLE r");
+        assertThat(readRetentionDays()).containsExactly(0L, 2L);
+        executeString(otherNode, "");
+        waitUntilAsserted(() -> assertThat(readRetentionDays()).containsExactly(1L, 2L));
+    }
+
+    @Test
+    void pausedNodeDoesNotOverwriteLaterSetting() {
+        for (FaultyStore.Operation operation : List.of(FaultyStore.Operation.READ, FaultyStore.Operation.WRITE)) {
+            Gate gate =
+                    node.store.pauseBefore(operation, tables.getLast().database.getId() + "/root");
+            CompletableFuture<Boolean> paused = runInBackground(() -> {
+                executeString(node, "ALTER DATABASE b SET history_retention = '1 day'");
+                return true;
+            });
+            gate.awaitArrival();
+            executeString(otherNode, "ALTER DATABASE b RESET history_retention");
+            gate.openGate();
+            getResult(paused);
+            assertThat(readRetentionDays()).containsExactly(0L, 0L);
+        }
+    }
+
+    /** A conditional put that the store has repeated after a lost response reports a mismatch. */
+    @Test
+    void repeatedPolicyWriteSucceedsAfterAnotherChange() {
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> {
+            var _ = request.get();
+            executeString(otherNode, "CREATE ROLE second");
+            return Optional.empty();
+        });
+        executeString(node, "CREATE ROLE first; " + SET_RETENTIONS);
+        assertThat(catalog.readAccessPolicy().roles()).containsKeys("first", "second");
+
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> {
+            var _ = request.get();
+            executeString(otherNode, "ALTER ROLE first NOLOGIN");
+            return Optional.empty();
+        });
+        executeString(node, "ALTER ROLE first LOGIN; DROP ROLE second; CREATE ROLE second");
+        assertThat(catalog.findRole("first").orElseThrow().canLogin()).isFalse();
+    }
+
+    private void assertOutcomeUnknown(String sql) {
+        assertFailsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> executeString(node, sql));
+    }
+
+    private static Engine createEngine(InProcessNode target) {
+        return new Engine(
+                new Catalog(target.store),
+                target.service,
+                Reflection.newProxy(QueryExecutor.class, (_, _, _) -> null),
+                (_, _) -> Optional.empty(),
+                EngineOptions.createDefault(
+                        target.nodeId, target.service.getNode().getGroupName()));
+    }
+
+    /** Logs in, which reads the policy, and executes {@code sql}. */
+    private void executeString(InProcessNode target, String sql) {
+        Engine engine = engines.computeIfAbsent(target, DatabaseSettingFaultTest::createEngine);
+        assertThat(engine.findVerifier("admin")).isPresent();
+        try (SqlSession session = engine.openSession(
+                "admin", "a", 1, Map.of(), Reflection.newProxy(SessionClient.class, (_, _, _) -> null))) {
+            for (SqlSession.ParsedStatement statement : session.parseStatements(sql)) {
                 var _ = session.executeStatement(session.prepareStatement(statement, List.of()), List.of(), false);
             }
-            assertFailsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN, session::finishImplicitTransaction);
+            session.finishImplicitTransaction();
         }
+    }
+
+    private List<Long> readRetentionDays() {
         return tables.stream()
-                .map(table -> openLog(table).readRoot().history() != null)
+                .map(table -> {
+                    HistoryRetention history = openLog(table).readRoot().history();
+                    return history == null ? 0 : history.getDuration().toDays();
+                })
                 .toList();
     }
 }

@@ -69,7 +69,7 @@ public final class GrantEditor {
             when user.isOwner(list) -> AccessEditPlanner.removeGrantees(list, user.resolveOwnRoleIds(drop.roleNames()));
             default -> list;
         });
-        return new AccessPolicy(policy.roles(), lists);
+        return policy.withAccessLists(lists);
     }
 
     private void changePrivileges(PrivilegeChange change, List<Securable> objects) {

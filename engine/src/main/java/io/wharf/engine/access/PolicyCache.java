@@ -6,6 +6,7 @@ import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.Database;
 import io.wharf.common.Cancellation;
 import io.wharf.store.StoreUnavailableException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -71,6 +72,11 @@ public final class PolicyCache implements PolicyStore {
     public void finishPolicy(PendingPolicy pending, boolean committed) {
         committer.finishPolicy(pending, committed);
         readCurrentPolicy();
+    }
+
+    /** Writes the committed settings of {@code databaseIds} to the topology and their log roots, unless another node has. */
+    public void applySettings(Set<String> databaseIds) {
+        committer.applySettings(databaseIds);
     }
 
     /** Another thread reads, so that the caller's statement can be cancelled meanwhile. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -47,15 +48,29 @@ public final class PolicyCommitter {
 
     private final Catalog catalog;
     private final CommitService commitService;
+    private final DatabaseSettingApplier settingApplier;
     private volatile @Nullable Observation undecidedPolicy;
 
     public PolicyCommitter(Catalog catalog, CommitService commitService) {
         this.catalog = catalog;
         this.commitService = commitService;
+        this.settingApplier = new DatabaseSettingApplier(catalog, commitService);
     }
 
     /** Returns the policy in effect. A pending one is unacknowledged, so it may be omitted if its database is unreadable. */
     AccessPolicy readPolicy() {
+        AccessPolicy policy = readDecidedPolicy();
+        if (!policy.unappliedSettings().isEmpty()) {
+            settingApplier.recoverSettings();
+        }
+        return policy;
+    }
+
+    void applySettings(Set<String> databaseIds) {
+        settingApplier.applySettings(databaseIds::contains);
+    }
+
+    private AccessPolicy readDecidedPolicy() {
         AccessPolicy stored = catalog.readAccessPolicy();
         PendingPolicy pending = stored.pendingPolicy();
         if (pending == null) {
@@ -69,7 +84,7 @@ public final class PolicyCommitter {
         } catch (WharfException | StoreUnavailableException e) {
             LOGGER.debug("The pending policy {} remains", pending.id(), e);
         }
-        return outcome == Outcome.COMMITTED ? pending.policy() : stored.withPendingPolicy(null);
+        return outcome == Outcome.COMMITTED ? pending.applyToPolicy(stored) : stored.withPendingPolicy(null);
     }
 
     /** See {@link PolicyStore#updatePolicy}. */
@@ -82,8 +97,11 @@ public final class PolicyCommitter {
         String id = UUID.randomUUID().toString();
         return Objects.requireNonNull(updateExclusively(
                 id,
-                policy -> policy.withPendingPolicy(
-                        new PendingPolicy(id, database.getId(), readDecisionId(database), update.apply(policy)))));
+                policy -> policy.withPendingPolicy(new PendingPolicy(
+                        id,
+                        database.getId(),
+                        readDecisionId(database),
+                        update.apply(policy.withSettings(List.of()))))));
     }
 
     /** Applies or discards {@code pending}, unless another node has. */
@@ -95,7 +113,7 @@ public final class PolicyCommitter {
                     || !Objects.equals(current.previousDecisionId(), pending.previousDecisionId())) {
                 return stored;
             }
-            return committed ? pending.policy() : stored.withPendingPolicy(null);
+            return committed ? pending.applyToPolicy(stored) : stored.withPendingPolicy(null);
         });
     }
 

@@ -1,6 +1,8 @@
 package io.wharf.engine.session;
 
 import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -136,15 +138,15 @@ final class ClusterCommands {
         Topology topology = session.services.catalog().readTopology();
         user.requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
         user.requireGroupUsage(command.groupName());
+        DatabaseRecord database = topology.findDatabase(command.databaseName()).orElseThrow();
         if (NodeChooser.createForGroup(command.groupName())
-                .chooseNode(
-                        topology, topology.findDatabase(command.databaseName()).orElseThrow())
+                .chooseNode(topology, database)
                 .isEmpty()) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT,
                     "compute group \"%s\" has no running node".formatted(command.groupName()));
         }
-        session.databaseChanges.add(() -> commitService.setOwnerGroup(command.databaseName(), command.groupName()));
+        session.changeDatabaseSetting(DatabaseSetting.createOwnerGroup(database.id(), command.groupName()));
     }
 
     private void setHistoryRetention(Command.SetHistoryRetention command) {
@@ -152,10 +154,9 @@ final class ClusterCommands {
         session.access
                 .getCurrentPrincipal()
                 .requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
-        Database database = commitService.getDatabase(
-                topology.findDatabase(command.databaseName()).orElseThrow());
+        DatabaseRecord database = topology.findDatabase(command.databaseName()).orElseThrow();
         Duration retention = command.intervalText() == null ? null : parseRetention(command.intervalText());
-        session.databaseChanges.add(() -> database.getHistory().setRetention(retention));
+        session.changeDatabaseSetting(DatabaseSetting.createRetention(database.id(), retention));
     }
 
     private static Duration parseRetention(String text) {

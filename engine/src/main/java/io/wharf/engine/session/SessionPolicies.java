@@ -4,6 +4,7 @@ import io.wharf.catalog.AccessPolicy;
 import io.wharf.engine.access.PolicyStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +44,10 @@ final class SessionPolicies implements PolicyStore {
     /** Stores all changes atomically. */
     void commitChanges() {
         // A store may repeat an update that it has applied, and a sequence of idempotent updates is not idempotent.
-        List<AccessPolicy> results = new ArrayList<>();
+        String changeId = UUID.randomUUID().toString();
         committedPolicies.updatePolicy(policy -> {
-            results.add(results.contains(policy) ? policy : applyUpdates(policy));
-            return results.getLast();
+            AccessPolicy updated = policy.recentChangeIds().contains(changeId) ? policy : applyUpdates(policy);
+            return updated.equals(policy) ? policy : updated.recordChange(changeId);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +47,7 @@ final class SessionState implements TransactionManager.Listener {
     final Cursors cursors;
     final CommitDrops commitDrops = new CommitDrops(this);
     /** The changes of database settings, which the transaction applies at its commit. */
-    final List<Runnable> databaseChanges = new ArrayList<>(0);
+    private final List<DatabaseSetting> databaseChanges = new ArrayList<>(0);
     /** Whether a rollback would leave a part of the current transaction, a new database, applied. */
     boolean createdDatabase;
 
@@ -240,25 +242,26 @@ final class SessionState implements TransactionManager.Listener {
         } else {
             commitToSharedCatalog(policies::commitChanges);
         }
-        commitDatabaseChanges();
+        if (!databaseChanges.isEmpty()) {
+            commitToSharedCatalog(this::applyDatabaseChanges);
+        }
     }
 
-    /** Once a part of the transaction may have committed, the failure of one change does not omit the others. */
-    private void commitDatabaseChanges() {
-        WharfException firstError = null;
-        for (Runnable change : databaseChanges) {
-            try {
-                commitToSharedCatalog(change);
-            } catch (WharfException e) {
-                if (!database.mayHaveCommitted()) {
-                    throw e;
-                }
-                firstError = firstError == null ? e : firstError;
-            }
-        }
-        if (firstError != null) {
-            throw firstError;
-        }
+    void changeDatabaseSetting(DatabaseSetting setting) {
+        policies.updatePolicy(policy -> policy.addSettings(List.of(setting)));
+        databaseChanges.add(setting);
+    }
+
+    private void applyDatabaseChanges() {
+        services.policies()
+                .applySettings(databaseChanges.stream()
+                        .map(DatabaseSetting::databaseId)
+                        .collect(Collectors.toSet()));
+        databaseChanges.stream()
+                .filter(setting -> setting.ownerGroup() != null)
+                .map(DatabaseSetting::databaseId)
+                .distinct()
+                .forEach(services.commitService()::moveToPreferredGroup);
     }
 
     private void commitWithPolicy(Transaction transaction) {

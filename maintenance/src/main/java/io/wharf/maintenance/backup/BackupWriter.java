@@ -94,7 +94,7 @@ public final class BackupWriter {
         databases.removeIf(database -> !liveIds.contains(database.id()));
         PendingPolicy pending = policy.pendingPolicy();
         if (pending != null && decisionIds.contains(pending.id())) {
-            policy = pending.policy();
+            policy = pending.applyToPolicy(policy);
         }
         BackupManifest manifest = new BackupManifest(
                 name,
@@ -115,7 +115,7 @@ public final class BackupWriter {
                 lists.put(key, list);
             }
         });
-        return new AccessPolicy(policy.roles(), lists);
+        return policy.withAccessLists(lists);
     }
 
     public long getCopiedBytes() {
