@@ -46,6 +46,4 @@ call, and chains of operators that are not associative. Stored views, defaults a
 
 Their cost was not measured. `expression_forms.sql` and `syntax_limits.sql` of `DifferentialTest` have the cases.
 
-## Still open
-
-`merge_action()` inside a subquery of RETURNING gets 42601; we did not try to fix it. `QueryKnownIssuesTest` shows it.
+`merge_action()` inside a subquery of RETURNING got 42601, because only the clause knew the action. The scope now passes it on to subqueries; `edge_values.sql` has the case.

@@ -54,3 +54,14 @@ SELECT a.id, b.id, b.span FROM forms a JOIN forms b ON a.span = b.span WHERE tim
 SELECT max(ARRAY[one, id]), min(ARRAY[one, id]), max(DISTINCT ARRAY[one, id]), min(CASE WHEN id > 1 THEN ARRAY[one, id] END) FROM forms;
 SELECT id, min(ARRAY[one, id]) OVER (ORDER BY id), max(ARRAY[nullif(id, 2)::numeric(5,1)]) OVER (ORDER BY id) FROM forms;
 SELECT max(ARRAY[document]) FROM sales; -- refused
+
+-- A key that equals its operand in every row is still a separate key of a grouping set.
+CREATE TABLE labels (id int PRIMARY KEY, label text, is_active boolean);
+INSERT INTO labels VALUES (1, 'Ä', true), (2, 'y', false);
+SELECT label COLLATE "C", label, grouping(label COLLATE "C", label), lower(label COLLATE "C"), lower(label) FROM labels GROUP BY ROLLUP (label COLLATE "C", label);
+SELECT label COLLATE "C", lower(label COLLATE "C"), count(*) FROM labels GROUP BY ROLLUP (label) ORDER BY label COLLATE "C";
+SELECT is_active AND true, is_active, count(*) FROM labels GROUP BY CUBE (1, 2);
+
+-- Subqueries of RETURNING see the action of MERGE.
+MERGE INTO labels USING (VALUES (1), (2), (3)) v(i) ON id = i WHEN MATCHED AND is_active THEN DELETE WHEN MATCHED THEN UPDATE SET label = 'z' WHEN NOT MATCHED THEN INSERT VALUES (i) RETURNING i, (SELECT merge_action()), (WITH actions(name, code) AS (VALUES ('INSERT', 1), ('UPDATE', 2)) SELECT code FROM actions WHERE name = (SELECT merge_action())), CASE WHEN i > 1 THEN EXISTS (SELECT WHERE merge_action() = 'UPDATE') END;
+UPDATE labels SET label = 'x' RETURNING (SELECT merge_action());

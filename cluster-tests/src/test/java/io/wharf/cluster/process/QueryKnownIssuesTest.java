@@ -53,15 +53,6 @@ class QueryKnownIssuesTest {
                 SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 1 OR a = b - 1""", Duration.ofSeconds(10))).isEqualTo("1999998");
     }
 
-    @Test
-    @KnownIssue(failurePattern = "can only be used in the RETURNING list")
-    void readsMergeActionInSubquery() throws SQLException {
-        cluster.executeSql("ingest-0", "CREATE TABLE items (id int PRIMARY KEY)");
-        assertThat(queryValue("""
-                MERGE INTO items USING (VALUES (1)) v(i) ON id = i WHEN NOT MATCHED THEN INSERT VALUES (i)
-                RETURNING (SELECT merge_action())""")).isEqualTo("INSERT");
-    }
-
     private static String queryValue(String sql) throws SQLException {
         return queryValue(sql, Duration.ofMinutes(2));
     }

@@ -42,6 +42,7 @@ final class BindContext {
     private final DerivedCollations collations = new DerivedCollations();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
+    private int groupingSetDepth;
     private final Set<Expression> castConstants = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Long> cascadedRelationIds = new HashSet<>();
     private boolean retainsNumericCasts;
@@ -270,6 +271,23 @@ final class BindContext {
     Expression recordLowering(Expression expression, String formName) {
         loweredForms.put(expression, formName);
         return expression;
+    }
+
+    /** Runs {@code binder} on a SELECT with several grouping sets. */
+    <T> T bindWithGroupingSets(Supplier<T> binder) {
+        groupingSetDepth++;
+        try {
+            return binder.get();
+        } finally {
+            groupingSetDepth--;
+        }
+    }
+
+    /** Lowers the construct {@code formName}, whose value is {@code operand}. In grouping sets, the two remain different keys. */
+    Expression lowerToOperand(Expression operand, String formName) {
+        return groupingSetDepth == 0 || operand.type().equals(SqlType.UNKNOWN)
+                ? operand
+                : recordLowering(new Expression.Coalesce(operand.type(), List.of(operand)), formName);
     }
 
     boolean isWrittenAs(Expression expression, String formName) {

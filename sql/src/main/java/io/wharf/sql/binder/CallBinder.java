@@ -127,7 +127,7 @@ final class CallBinder {
             case "pg_typeof" -> bindTypeOf(binder.bindAll(call.arguments()));
             case ColumnNames.ALIAS_RESULT_FUNCTION -> new CatalogCalls(binder).bindResultCall(call);
             case "merge_action" ->
-                Optional.ofNullable(clause.mergeAction())
+                Optional.ofNullable(binder.findMergeAction())
                         .orElseThrow(() -> new WharfException(
                                 SqlState.SYNTAX_ERROR,
                                 "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command"));

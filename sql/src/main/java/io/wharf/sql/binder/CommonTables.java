@@ -81,7 +81,7 @@ final class CommonTables {
 
     CommonTables(BindContext context, QuerySyntax.@Nullable WithClause with, Scope outer) {
         this.context = context;
-        this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null);
+        this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null, outer.mergeAction());
         if (with != null) {
             bindEntries(with);
             with.queries().forEach(_ -> context.leaveNode());

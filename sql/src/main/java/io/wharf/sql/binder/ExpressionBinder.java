@@ -61,6 +61,11 @@ final class ExpressionBinder {
         return context;
     }
 
+    @Nullable
+    Expression findMergeAction() {
+        return scope.withClause(clause).mergeAction();
+    }
+
     Clause getClause() {
         return clause;
     }
@@ -266,7 +271,7 @@ final class ExpressionBinder {
     }
 
     private Expression bindCollate(ExpressionSyntax.Collate collate) {
-        Expression operand = bind(collate.operand());
+        Expression operand = context.lowerToOperand(bind(collate.operand()), "COLLATE " + collate.collationName());
         Collations.checkCollation(collate.collationName(), operand.type());
         context.getCollations().recordClause(operand, collate.collationName());
         return operand;
@@ -277,7 +282,17 @@ final class ExpressionBinder {
         for (ExpressionSyntax operand : logical.operands()) {
             operands.add(bindCondition(operand, logical.conjunction() ? "AND" : "OR"));
         }
-        return logical.conjunction() ? Expressions.combineConjuncts(operands) : new Expression.Or(operands);
+        if (!logical.conjunction()) {
+            return new Expression.Or(operands);
+        }
+        Expression conjunction = Expressions.combineConjuncts(operands);
+        if (!operands.contains(Expressions.TRUE) || conjunction instanceof Expression.Constant) {
+            return conjunction;
+        }
+        // Other conjuncts must stay visible to the planning of joins.
+        return conjunction instanceof Expression.Column
+                ? context.lowerToOperand(conjunction, "AND true")
+                : context.recordLowering(conjunction, "AND true");
     }
 
     private Expression bindOperator(ExpressionSyntax.Operator operator) {

@@ -18,21 +18,28 @@ import org.jspecify.annotations.Nullable;
  * The columns and common tables that are visible at one query level, and those of the levels around it.
  *
  * @param aggregation receives the aggregate calls of subqueries over this level's columns; null where they are not allowed
+ * @param mergeAction the value of {@code merge_action()} in the subqueries of MERGE's RETURNING list
  */
 record Scope(
         @Nullable Scope parent,
         Namespace namespace,
         Map<String, CommonTables.Entry> commonTables,
-        @Nullable Aggregation aggregation) {
-    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of(), null);
+        @Nullable Aggregation aggregation,
+        @Nullable Expression mergeAction) {
+    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of(), null, null);
 
     Scope createChild(Namespace childNamespace) {
-        return new Scope(this, childNamespace, Map.of(), null);
+        return new Scope(this, childNamespace, Map.of(), null, mergeAction);
     }
 
     /** Returns this scope as the subqueries in {@code clause} see it. */
     Scope withClause(Clause clause) {
-        return new Scope(parent, namespace, commonTables, clause.aggregation());
+        return new Scope(
+                parent,
+                namespace,
+                commonTables,
+                clause.aggregation(),
+                clause.mergeAction() == null ? mergeAction : clause.mergeAction());
     }
 
     /** Returns the innermost level with a column or an aggregate among {@code symbols}, or null. */

@@ -53,6 +53,12 @@ final class SelectBinder {
 
     /** {@code query} supplies ORDER BY and LIMIT. */
     BoundQuery bindSelect(QuerySyntax query) {
+        return select.groupingSets() != null && select.groupingSets().size() > 1
+                ? context.bindWithGroupingSets(() -> bindClauses(query))
+                : bindClauses(query);
+    }
+
+    private BoundQuery bindClauses(QuerySyntax query) {
         SelectList selectList = new SelectList(context, binder.bindSelectItems(select.items()));
         if (selectList.getExpressions().size() > MAX_OUTPUT_COUNT) {
             throw new WharfException(
