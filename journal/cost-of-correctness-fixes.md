@@ -49,6 +49,13 @@ Against the release's one quiet run, the median ingest commit takes 2 ms longer,
 | 1,000 clients of single rows | 11, 8 | 10, 11, 10 |
 | 100 clients of new connections | 8, 9 | 12, 10, 14 |
 
+With 500 clients that each repeat a `COPY` of 500 rows for 30 s, on a new cluster with 16 cores, `etl` inserted 50 rows a second. The flood's own p99 stayed below 1 s, and none of it was refused.
+
+| p99 of `etl` commits, ms | b6e398dd | 018c0aa6 |
+|---|---|---|
+| All 30 s | 95, 76, 65 | 99, 111, 145 |
+| The first 5 s | 122, 91, 76 | 143, 159, 348 |
+
 ## TPC-H
 
 `bench tpch --scale-factor 3 --repetitions 1`, with `local.pin_cores = false`.
