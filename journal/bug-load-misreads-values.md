@@ -17,6 +17,9 @@ value, and sends ISO text. Offsets and times of day then follow the rules of Par
 A model-run tester of this fix found three more misreadings, two of them new: `PT1.500S` with a decimal comma became 1,500 seconds, `{25.000}` became the
 integer 25, and `GMT+2` in a value was west of UTC. Intervals now have no thousands separators, arrays of numbers are unchanged without the option, and that offset is east.
 
+Another model-run tester of clients found that a repeated header in another letter case or order became a row, that .NET's duration `1.02:03:04` became 1.02 days and 03:04, and that a
+`time` column dropped an offset. The duration is now read as meant, and the others are refused.
+
 Cost: the loader parses each date itself instead of matching a pattern; its throughput was not measured. Two assertions of `CsvFileTest` compared the
 intermediate text, and now compare the same dates in ISO form.
 

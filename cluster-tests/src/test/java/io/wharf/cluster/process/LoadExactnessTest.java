@@ -152,10 +152,25 @@ class LoadExactnessTest {
         assertThat(result.errors()).contains("one statement");
     }
 
-    @Test
-    void refusesRepeatedHeader() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"\uFEFFa,b", "A,B", "b,a"})
+    void refusesRepeatedHeader(String header) throws Exception {
         assertRefused(
-                loadFile("a text, b text", "a,b\nx,y\n\uFEFFa,b\nz,z\n".getBytes(UTF_8)), "line 3 repeats the header");
+                loadFile("a text, b text", ("a,b\nx,y\n" + header + "\nz,z\n").getBytes(UTF_8)),
+                "line 3 repeats the header");
+    }
+
+    @Test
+    void readsDaysBeforeAPointInAnInterval() throws Exception {
+        loadFile("a interval", "a\n1.02:03:04\n-2.00:00:01.5000000\n".getBytes(UTF_8))
+                .getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "TABLE target ORDER BY a"))
+                .isEqualTo("-2 days -00:00:01.5\n1 day 02:03:04\n");
+    }
+
+    @Test
+    void refusesOffsetInTimeColumn() throws Exception {
+        assertRefused(loadFile("a time", "a\n10:00:00+00\n10:00:00+02\n".getBytes(UTF_8)), "offset of \"10:00:00+02\"");
     }
 
     @Test

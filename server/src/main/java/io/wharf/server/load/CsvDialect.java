@@ -35,6 +35,11 @@ public record CsvDialect(
     /** A number with separators, other than the seconds of a time. */
     private static final Pattern INTERVAL_QUANTITY = Pattern.compile("(?<![\\d:.,])\\d++(?:[.,]\\d++)++");
 
+    /** .NET and PowerShell separate the days of a duration from its time with a point. */
+    private static final Pattern DAYS_AND_TIME = Pattern.compile("^(-?)(\\d++)\\.(?=\\d\\d?:\\d)");
+
+    private static final Pattern NONZERO_OFFSET = Pattern.compile(":\\d[^+-]*+[+-][0:]*+[1-9]");
+
     private static final Pattern SECONDS_COMMA = Pattern.compile("(?<=\\d:\\d\\d?),(?=\\d)");
     /** In a file, {@code GMT+2} is east of UTC. COPY would read it as a POSIX zone, which is west. */
     private static final Pattern OFFSET_PREFIX = Pattern.compile("(?i)(?<![a-z/])(GMT|UTC)(?=[+-]\\d)");
@@ -71,7 +76,13 @@ public record CsvDialect(
             return convertDate(value, type.kind(), timeZone);
         }
         if (!family.isNumber()) {
-            return type.kind() == TypeKind.INTERVAL ? convertInterval(value) : value;
+            if (type.kind() == TypeKind.TIME && NONZERO_OFFSET.matcher(value).find()) {
+                throw new UsageException(
+                        "a time column cannot store the offset of \"" + value + "\"; remove it, or use a text column");
+            }
+            return type.kind() == TypeKind.INTERVAL
+                    ? convertInterval(DAYS_AND_TIME.matcher(value).replaceFirst("$1$2 days $1"))
+                    : value;
         }
         String number = convertNumber(value.replace(MINUS_SIGN, '-'));
         return family == TypeFamily.INTEGER && number.contains(".")

@@ -66,13 +66,17 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
         return best;
     }
 
-    /** A single column can have its own name as a value. */
+    /** Letter case and order do not matter. A single column can have its own name as a value. */
     boolean isRepeatedBy(CSVRecord record) {
+        List<String> missingNames = new ArrayList<>(names);
         return names.size() > 1
                 && IntStream.range(0, names.size())
-                        .allMatch(index -> NAME_PADDING
-                                .trimFrom(Strings.nullToEmpty(record.get(index)))
-                                .equals(names.get(index)));
+                        .mapToObj(index -> NAME_PADDING.trimFrom(Strings.nullToEmpty(record.get(index))))
+                        .allMatch(field -> missingNames.stream()
+                                .filter(field::equalsIgnoreCase)
+                                .findFirst()
+                                .map(missingNames::remove)
+                                .orElse(false));
     }
 
     int countTitleLines() {
