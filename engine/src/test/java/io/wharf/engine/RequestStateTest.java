@@ -79,4 +79,14 @@ class RequestStateTest extends EngineTestBase {
         assertThat(remote.queryValue("SELECT balance FROM accounts WHERE id = 1"))
                 .isEqualTo("102");
     }
+
+    @Test
+    void cancelRequestDoesNotFailBeginOrRollback() {
+        for (String sql : List.of("BEGIN", "ROLLBACK")) {
+            var statement = local.session.prepareStatement(
+                    local.session.parseStatements(sql).getFirst(), List.of());
+            local.session.cancelStatement();
+            assertThat(local.execute(statement).tag()).isEqualTo(sql);
+        }
+    }
 }

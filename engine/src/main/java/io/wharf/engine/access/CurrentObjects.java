@@ -12,12 +12,12 @@ import java.util.Objects;
  * @param base {@code snapshot} without the transaction's own changes
  * @param latest the newest committed catalog. Where it differs from {@code base}, it overrides {@code snapshot}
  */
-record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaCatalog base, SchemaCatalog latest) {
-    Securable getSchema(String schemaName) {
+public record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaCatalog base, SchemaCatalog latest) {
+    public Securable getSchema(String schemaName) {
         return database.getSchema(selectCatalog(new AccessKey.Schema(schemaName)), schemaName);
     }
 
-    Securable getRelation(RelationDefinition relation) {
+    public Securable getRelation(RelationDefinition relation) {
         return database.getRelation(selectCatalog(new AccessKey.Relation(relation.id())), getDefinition(relation));
     }
 

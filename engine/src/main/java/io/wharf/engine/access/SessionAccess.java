@@ -128,21 +128,17 @@ public final class SessionAccess {
         }
     }
 
-    /**
-     * Returns {@code searchPath} without the schemas of {@code catalog} on which the user lacks USAGE. With {@code confirmDenials},
-     * every earlier grant counts.
-     */
-    public List<String> filterSearchPath(List<String> searchPath, SchemaCatalog catalog, boolean confirmDenials) {
+    /** Returns those of {@code schemaNames} on which the user lacks USAGE. With {@code confirmDenials}, every earlier grant counts. */
+    public List<String> listUnusableSchemas(List<String> schemaNames, SchemaCatalog catalog, boolean confirmDenials) {
         Principal user = confirmDenials ? getCurrentPrincipal() : getPrincipal();
         if (user.isSuperuser()) {
-            return searchPath;
+            return List.of();
         }
         SchemaCatalog latest = confirmDenials ? snapshots.getCatalog(true) : catalog;
-        return searchPath.stream()
-                .filter(name -> !catalog.getSchemaNames().contains(name)
-                        || isTemporary(name)
-                        || user.hasPrivilege(database.getSchema(catalog, name), Privilege.USAGE)
-                        || user.hasPrivilege(database.getSchema(latest, name), Privilege.USAGE))
+        return schemaNames.stream()
+                .filter(name -> !isTemporary(name)
+                        && !user.hasPrivilege(database.getSchema(catalog, name), Privilege.USAGE)
+                        && !user.hasPrivilege(database.getSchema(latest, name), Privilege.USAGE))
                 .toList();
     }
 
@@ -207,7 +203,7 @@ public final class SessionAccess {
         }
     }
 
-    private CurrentObjects readCurrentObjects(SchemaCatalog catalog, Transaction transaction, boolean confirmHead) {
+    public CurrentObjects readCurrentObjects(SchemaCatalog catalog, Transaction transaction, boolean confirmHead) {
         return new CurrentObjects(
                 database, catalog, transaction.findBaseCatalog().orElse(catalog), snapshots.getCatalog(confirmHead));
     }

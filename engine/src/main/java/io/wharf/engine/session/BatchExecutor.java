@@ -1,6 +1,5 @@
 package io.wharf.engine.session;
 
-import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.api.SqlSession;
@@ -27,7 +26,10 @@ record BatchExecutor(SessionState session) {
 
     /** See {@link SqlSession#tryExecuteBatch}. */
     List<StatementResult> tryExecuteBatch(List<SqlSession.Execution> executions, boolean endsTransaction) {
-        StatementRun run = createRun(executions.getFirst(), new Cancellation());
+        StatementRun run = new StatementRun(
+                session,
+                (StatementHandle) executions.getFirst().statement(),
+                executions.getFirst().parameters());
         session.activeStatement.activateRun(run);
         return run.getCancellation().runWithCancellableWaits(() -> tryExecuteRun(run, executions, endsTransaction));
     }
@@ -41,7 +43,7 @@ record BatchExecutor(SessionState session) {
             batch.addExecution(
                     findBatchableWrite((StatementHandle) execution.statement()).orElseThrow(),
                     execution.parameters(),
-                    () -> createRun(execution, run.getCancellation()));
+                    () -> run.createBatchRun((StatementHandle) execution.statement(), execution.parameters()));
         }
         WriteStatement statement = new WriteStatement(
                 plan,
@@ -72,9 +74,5 @@ record BatchExecutor(SessionState session) {
 
     private static Optional<PointWrite> findBatchableWrite(StatementHandle statement) {
         return statement.getLastPlan().getQueries().findPointWrite().filter(PointWrite::isBatchable);
-    }
-
-    private StatementRun createRun(SqlSession.Execution execution, Cancellation cancellation) {
-        return new StatementRun(session, (StatementHandle) execution.statement(), execution.parameters(), cancellation);
     }
 }

@@ -76,6 +76,7 @@ final class CommandExecutor {
         StatementHandle handle = session.bindInEnvironment(
                 catalog,
                 session.settings.getValues(),
+                new SearchPathFilter(session.access, false),
                 environment -> new StatementHandle(
                         statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {

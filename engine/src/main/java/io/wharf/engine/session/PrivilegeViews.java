@@ -11,6 +11,7 @@ import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
 import io.wharf.sql.system.ClusterInformation.Ownership;
@@ -87,9 +88,9 @@ final class PrivilegeViews {
     }
 
     /** Returns the grants that apply to the user, and those on the objects that the user owns. */
-    List<Map<String, Object>> listVisiblePrivileges(SchemaCatalog catalog) {
+    List<Map<String, Object>> listVisiblePrivileges(CurrentObjects objects) {
         Principal user = session.access.getPrincipal();
-        return listPrivileges(catalog).stream()
+        return listPrivileges(objects).stream()
                 .filter(row -> "PUBLIC".equals(row.get("grantee"))
                         || user.actsAs((String) row.get("grantee"))
                         || user.actsAs((String) row.get("owner_name")))
@@ -97,7 +98,7 @@ final class PrivilegeViews {
     }
 
     /** Returns the rows of {@code wharf_all_privileges}: those of all databases and groups, and of this database's objects. */
-    List<Map<String, Object>> listPrivileges(SchemaCatalog catalog) {
+    List<Map<String, Object>> listPrivileges(CurrentObjects objects) {
         List<Map<String, Object>> rows = new ArrayList<>();
         Topology topology = session.services.commitService().getTopology();
         topology.nodes().values().stream()
@@ -110,37 +111,30 @@ final class PrivilegeViews {
                     Securable.createForDatabase(database.id(), database.name()),
                     Map.of("object_oid", ObjectIdentifiers.hashName(database.id())));
         }
-        Securable database = session.access.getDatabase();
+        SchemaCatalog catalog = objects.snapshot();
         for (String name : catalog.getSchemaNames()) {
-            addRows(
-                    rows,
-                    database.getSchema(catalog, name),
-                    Map.of("object_oid", ObjectIdentifiers.getSchemaOid(name)));
+            addRows(rows, objects.getSchema(name), Map.of("object_oid", ObjectIdentifiers.getSchemaOid(name)));
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         for (RelationDefinition relation : catalog.getRelations()) {
             addRows(
                     rows,
-                    database.getRelation(catalog, relation),
+                    objects.getRelation(relation),
                     Map.of("object_oid", oids.getRelationOid(relation), "schema_name", relation.schemaName()));
         }
         return rows;
     }
 
     /** Returns the rows of {@code wharf_unowned_objects}. */
-    List<Map<String, Object>> listUnownedObjects(SchemaCatalog catalog) {
+    List<Map<String, Object>> listUnownedObjects(CurrentObjects objects) {
         List<Map<String, Object>> rows = new ArrayList<>();
-        Securable database = session.access.getDatabase();
+        SchemaCatalog catalog = objects.snapshot();
         for (String name : catalog.getSchemaNames()) {
-            addUnownedRow(rows, database.getSchema(catalog, name), name, ObjectIdentifiers.getSchemaOid(name));
+            addUnownedRow(rows, objects.getSchema(name), name, ObjectIdentifiers.getSchemaOid(name));
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         for (RelationDefinition relation : catalog.getRelations()) {
-            addUnownedRow(
-                    rows,
-                    database.getRelation(catalog, relation),
-                    relation.schemaName(),
-                    oids.getRelationOid(relation));
+            addUnownedRow(rows, objects.getRelation(relation), relation.schemaName(), oids.getRelationOid(relation));
         }
         return rows;
     }
@@ -161,6 +155,10 @@ final class PrivilegeViews {
                     "may_write",
                     held.stream().anyMatch(privilege -> privilege != Privilege.SELECT)));
         }
+    }
+
+    List<Map<String, Object>> listEffectiveRoles() {
+        return listMemberships(role -> policy.getEffectiveRoles(role.name()));
     }
 
     /** Returns a row for each role and each of the roles that {@code listRoleNames} yields for it. */
@@ -209,8 +207,14 @@ final class PrivilegeViews {
         return grants;
     }
 
-    /** An object without a recorded owner belongs to the superusers, for whom the first by name stands. */
+    /** A temporary object belongs to its session. Any other without a recorded owner belongs to the superusers, for whom the first by name stands. */
     private String getOwner(Securable object) {
+        RelationDefinition relation = object.relation();
+        if (relation != null
+                ? session.isOwnTemporarySchema(relation.schemaName())
+                : object.kind() == Securable.Kind.SCHEMA && session.isOwnTemporarySchema(object.name())) {
+            return session.userName;
+        }
         String owner = roleNamesById.get(object.getAccessList(policy).owner());
         return owner != null
                 ? owner

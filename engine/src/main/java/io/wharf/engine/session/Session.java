@@ -122,9 +122,12 @@ public final class Session implements SqlSession {
                 return commands.executeStatement(handle, parameters, endsTransaction);
             }
             state.activeStatement.deactivateRun();
-            state.activeStatement.continueRequest();
-            StatementResult result =
-                    runPhase(() -> utilities.executeUtility(((UtilityHandle) statement).command(), endsTransaction));
+            Command.Utility command = ((UtilityHandle) statement).command();
+            // Drivers send statements after BEGIN without waiting for its result. If it failed, each would commit.
+            if (!(command instanceof Command.Begin || command instanceof Command.Rollback)) {
+                state.activeStatement.continueRequest();
+            }
+            StatementResult result = runPhase(() -> utilities.executeUtility(command, endsTransaction));
             state.settings.reportChanges(settingReporter);
             return result;
         } catch (StoreUnavailableException e) {

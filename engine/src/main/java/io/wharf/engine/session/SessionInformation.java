@@ -1,13 +1,16 @@
 package io.wharf.engine.session;
 
+import com.google.common.base.Suppliers;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Role;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.settings.Setting;
 import io.wharf.engine.settings.Settings;
+import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.system.ClusterInformation;
 import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.table.DataFile;
@@ -17,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** What the system tables show one statement about the cluster, its roles and the session. */
 final class SessionInformation implements ClusterInformation {
@@ -25,11 +29,20 @@ final class SessionInformation implements ClusterInformation {
     private final AccessPolicy policy;
     private final PrivilegeViews privileges;
 
-    SessionInformation(SessionState session, DatabaseSnapshot snapshot) {
+    /** The memberships and grants that a statement would be checked against now, whatever the age of the snapshot. */
+    private final Supplier<PrivilegeViews> currentPrivileges;
+
+    private final Supplier<CurrentObjects> currentObjects;
+
+    SessionInformation(SessionState session, DatabaseSnapshot snapshot, Transaction transaction) {
         this.session = session;
         this.snapshot = snapshot;
         this.policy = session.policies.getPolicy();
         this.privileges = new PrivilegeViews(session, policy);
+        this.currentPrivileges =
+                Suppliers.memoize(() -> new PrivilegeViews(session, session.policies.readCurrentPolicy()));
+        this.currentObjects =
+                Suppliers.memoize(() -> session.access.readCurrentObjects(snapshot.getCatalog(), transaction, true));
     }
 
     @Override
@@ -48,11 +61,11 @@ final class SessionInformation implements ClusterInformation {
                 Settings.getAllSettings().stream().map(this::describeSetting).toList();
             case "pg_cursors" -> session.cursors.describeCursors();
             case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
-            case "wharf_effective_roles" -> privileges.listMemberships(role -> policy.getEffectiveRoles(role.name()));
-            case "wharf_unowned_objects" -> privileges.listUnownedObjects(snapshot.getCatalog());
+            case "wharf_effective_roles" -> currentPrivileges.get().listEffectiveRoles();
+            case "wharf_unowned_objects" -> currentPrivileges.get().listUnownedObjects(currentObjects.get());
             case "pg_default_acl" -> privileges.listDefaultPrivileges(snapshot.getCatalog());
-            case "wharf_all_privileges" -> privileges.listPrivileges(snapshot.getCatalog());
-            case "wharf_privileges" -> privileges.listVisiblePrivileges(snapshot.getCatalog());
+            case "wharf_all_privileges" -> currentPrivileges.get().listPrivileges(currentObjects.get());
+            case "wharf_privileges" -> currentPrivileges.get().listVisiblePrivileges(currentObjects.get());
             default -> OperationalViews.listRows(tableName, session, snapshot);
         };
     }

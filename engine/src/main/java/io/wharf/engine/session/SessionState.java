@@ -103,25 +103,14 @@ final class SessionState implements TransactionManager.Listener {
         return statements;
     }
 
-    /** Calls {@code binder} with a search path that lacks the schemas without USAGE, and again if it fails for an unseen grant. */
-    <T> T bindInEnvironment(SchemaCatalog catalog, SettingValues values, Function<BindEnvironment, T> binder) {
+    /** Calls {@code binder} with a search path that has passed {@code filter}. */
+    <T> T bindInEnvironment(
+            SchemaCatalog catalog, SettingValues values, SearchPathFilter filter, Function<BindEnvironment, T> binder) {
         checkTemporarySchema(catalog);
-        Function<List<String>, T> bindWithPath =
-                path -> binder.apply(new BindEnvironment(catalog, getDatabaseName(), path, values.getTimeZone()));
-        List<String> fullPath = getSearchPath(values);
-        List<String> usablePath = access.filterSearchPath(fullPath, catalog, false);
-        // A name that resolves in a prefix of the path has the same meaning after any grant.
-        if (fullPath.subList(0, usablePath.size()).equals(usablePath)) {
-            try {
-                return bindWithPath.apply(usablePath);
-            } catch (WharfException e) {
-                if (usablePath.equals(fullPath)
-                        || usablePath.equals(access.filterSearchPath(fullPath, catalog, true))) {
-                    throw e;
-                }
-            }
-        }
-        return bindWithPath.apply(access.filterSearchPath(fullPath, catalog, true));
+        return filter.bindWithPath(
+                getSearchPath(values),
+                catalog,
+                path -> binder.apply(new BindEnvironment(catalog, getDatabaseName(), path, values.getTimeZone())));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

@@ -14,6 +14,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.settings.Settings;
+import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.system.SystemRows;
@@ -37,6 +38,7 @@ final class StatementContext implements SessionContext {
 
     private final Map<String, RowBatch> sessionRelations = new ConcurrentHashMap<>();
     private final SessionState session;
+    private final Transaction transaction;
     private final List<@Nullable Object> parameters;
     private final SettingValues settingValues;
     private final long transactionStartMicros;
@@ -52,8 +54,8 @@ final class StatementContext implements SessionContext {
         this.parameters = parameters;
         this.settingValues = session.settings.getValues();
         this.boundSearchPath = settingValues.getSearchPath();
-        this.transactionStartMicros = Math.min(
-                statementStartMicros, session.transactions.getTransaction().getStartMicros());
+        this.transaction = session.transactions.getTransaction();
+        this.transactionStartMicros = Math.min(statementStartMicros, transaction.getStartMicros());
     }
 
     SettingValues getSettingValues() {
@@ -90,7 +92,8 @@ final class StatementContext implements SessionContext {
     }
 
     private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
-        return new SystemRows(snapshot.getCatalog(), boundSearchPath, new SessionInformation(session, snapshot));
+        return new SystemRows(
+                snapshot.getCatalog(), boundSearchPath, new SessionInformation(session, snapshot, transaction));
     }
 
     @Override

@@ -38,6 +38,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private final StatementHandle statement;
     private final StatementContext context;
     private final Transaction transaction;
+    private final SearchPathFilter pathFilter;
     private final GeneratedIds generatedIds = new GeneratedIds();
     private volatile long changedRowCount;
     private boolean recorded;
@@ -54,10 +55,31 @@ final class StatementRun implements StatementScope, SchemaHistory {
             StatementHandle statement,
             List<@Nullable Object> parameters,
             Cancellation cancellation) {
+        this(
+                session,
+                statement,
+                parameters,
+                cancellation,
+                new SearchPathFilter(
+                        session.access, statement.getSharedStatement().isDdl()));
+    }
+
+    private StatementRun(
+            SessionState session,
+            StatementHandle statement,
+            List<@Nullable Object> parameters,
+            Cancellation cancellation,
+            SearchPathFilter pathFilter) {
+        this.pathFilter = pathFilter;
         this.session = session;
         this.statement = statement;
         this.context = new StatementContext(session, parameters, cancellation);
         this.transaction = session.transactions.getTransaction();
+    }
+
+    /** Returns a run of this run's batch, with the same cancellation and the same resolution of names. */
+    StatementRun createBatchRun(StatementHandle variant, List<@Nullable Object> parameters) {
+        return new StatementRun(session, variant, parameters, getCancellation(), pathFilter);
     }
 
     StatementHandle getStatement() {
@@ -120,7 +142,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public BoundPlan bindPlan(SchemaCatalog catalog) {
-        BoundPlan plan = session.bindInEnvironment(catalog, getSettingValues(), environment -> {
+        BoundPlan plan = session.bindInEnvironment(catalog, getSettingValues(), pathFilter, environment -> {
             context.setBoundSearchPath(environment.searchPath());
             return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
         });
@@ -156,6 +178,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         return session.bindInEnvironment(
                         catalog,
                         getSettingValues(),
+                        pathFilter,
                         environment ->
                                 Optional.ofNullable(session.access.planSchemaChange(command, environment, transaction)))
                 .orElse(null);

@@ -50,9 +50,13 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return syntax.notices();
     }
 
+    public boolean isDdl() {
+        return syntax.syntax() instanceof SchemaSyntax;
+    }
+
     /** Returns whether the statement is DDL that certainly has no parameter. */
     public boolean isPlainDdl() {
-        return syntax.syntax() instanceof SchemaSyntax && !getText().contains("$");
+        return isDdl() && !getText().contains("$");
     }
 
     public boolean createsTemporaryRelation() {

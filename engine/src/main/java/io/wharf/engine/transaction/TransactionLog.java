@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -221,7 +222,9 @@ final class TransactionLog {
         Workspace workspace = Workspace.begin(newer);
         try {
             for (LoggedStatement statement : statements) {
+                Command.ChangeSchema previousChange = findSchemaChange(statement);
                 workspace = statement.catchUp(workspace, catalogChanged);
+                catalogChanged |= !Objects.equals(previousChange, findSchemaChange(statement));
                 if (!committing && statement instanceof LoggedWrite write) {
                     write.resetRerunCount();
                 }
@@ -235,6 +238,10 @@ final class TransactionLog {
         catchUpNanos += roundNanos;
         longestRoundNanos = Math.max(longestRoundNanos, roundNanos);
         return workspace;
+    }
+
+    private static Command.@Nullable ChangeSchema findSchemaChange(LoggedStatement statement) {
+        return statement instanceof LoggedWrite write ? write.findLastSchemaChange() : null;
     }
 
     /** Runs the statements, which are all small writes, again after the changes of {@code start}. */

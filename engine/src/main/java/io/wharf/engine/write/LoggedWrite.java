@@ -69,6 +69,11 @@ public final class LoggedWrite implements LoggedStatement {
         slowRerunCount = 0;
     }
 
+    /** Returns the DDL of the last run. It can differ between runs of one plan, as in the start of a clone's generator. */
+    public Command.@Nullable ChangeSchema findLastSchemaChange() {
+        return statement.findLastSchemaChange();
+    }
+
     /** Returns whether the statement is a bulk write that keeps its last run. */
     public boolean hasBulkRun() {
         return run != null

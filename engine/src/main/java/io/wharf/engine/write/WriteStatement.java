@@ -50,6 +50,7 @@ public final class WriteStatement {
     private @Nullable WharfException lastError;
     private @Nullable StatementBatch batch;
     private @Nullable SourceRows sourceRows;
+    private Command.@Nullable ChangeSchema lastSchemaChange;
 
     /** Whether this point write has rows that are too large to be held at once, so that it streams them from its query. */
     private boolean hasWideRows;
@@ -219,6 +220,10 @@ public final class WriteStatement {
         return scope::checkCurrentRoles;
     }
 
+    Command.@Nullable ChangeSchema findLastSchemaChange() {
+        return lastSchemaChange;
+    }
+
     boolean isReported() {
         return reported;
     }
@@ -254,6 +259,7 @@ public final class WriteStatement {
         Write write = CommandQueries.findWrite(command);
         Command.ChangeSchema schemaChange =
                 scope.planSchemaChange(command, workspace.getSnapshot().getCatalog());
+        lastSchemaChange = schemaChange;
         Workspace changed = schemaChange == null ? workspace : workspace.applySchemaChanges(schemaChange.changes());
         if (write == null) {
             Objects.requireNonNull(schemaChange);
@@ -303,6 +309,7 @@ public final class WriteStatement {
     Workspace applySchemaChange(Workspace workspace) {
         Command.ChangeSchema change = scope.planSchemaChange(
                 plan.getCommand(), workspace.getSnapshot().getCatalog());
+        lastSchemaChange = change;
         return change == null ? workspace : workspace.applySchemaChanges(change.changes());
     }
 
