@@ -13,7 +13,13 @@
 - Proving by the witnesses that the third node is complete: under load it often is not.
 - Syncing the mirror with each batch: that doubles the syncs of every commit. Unsynced writes survive the process, so the mirror counts until the kernel's boot id changes, and for good after a shutdown has synced it.
 
-**Limit.** If the node's machine also crashes between the damage and the refill of the other disk, the mirror is not used, and `--accept-data-loss` is still needed.
+**Limit.** If the node's machine also crashes between the damage and the refill of the other disk, the mirror is not used, and `--accept-data-loss` is still needed. Using it would lose a write:
+
+1. A and B acknowledge x, which C misses.
+2. B's machine crashes, which removes x from its unsynced mirror. Its manifest is damaged, and A's disk is replaced.
+3. The three disks are now those of a run without x, and would report x as absent.
+
+A [stale mirror](bug-stale-mirror.md) showed exactly that on real processes. We also tried syncing the mirror with each batch. In one pair of `StoreBenchmark` runs at a load average of 150, the median write of 32 KiB took 35 instead of 20 ms, and 86 instead of 19 ms beside uploads. Even then, x has no readable copy in this history and needs the option, so we did not keep it.
 
 **Cost.** One unsynced write for each batch, the disk space of the metadata again, and one copy of it at each start. In one run on 32 cores with a load average of 110, the median batch of 32 KiB took 709 instead of 643 µs, and copying 500,000 keys took 5.9 s.
 

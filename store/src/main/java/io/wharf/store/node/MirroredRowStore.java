@@ -1,10 +1,12 @@
 package io.wharf.store.node;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.RowStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -19,18 +21,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Writes every row except the content to a second database, the mirror, so that the node still knows its votes after damage to
  * any file of its records. The mirror is synced only when it is closed. Until then it is complete only while the kernel that
- * buffers its writes runs. An empty marker file states which of the two holds.
+ * buffers its writes runs. An empty marker file states which of the two holds. A failed file system loses unsynced writes
+ * without a reboot, so a file beside the mirror, which is synced periodically, also holds the number of its last batch.
  */
 final class MirroredRowStore implements RowStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MirroredRowStore.class);
     private static final String DIRECTORY_NAME = "records.mirror";
     private static final String CLOSED_MARKER_NAME = "CLOSED";
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final String SEQUENCE_FILE_NAME = "MIRROR_SEQUENCE";
+    private static final ByteString SEQUENCE_ROW_KEY = ByteString.copyFromUtf8("Q");
     private static final int COPY_BATCH_ROW_COUNT = 1024;
 
     private final RowStore records;
     private final Path mirrorPath;
     private final RocksRowStore mirror;
+    private final SequenceFile sequenceFile;
+
+    /** Rises with each batch, and continues after a restart. */
+    private long sequenceNumber;
+
     private boolean isClosed;
 
     /** Replaces the mirror by a copy of {@code records}, which the caller has verified and later closes. */
@@ -41,12 +51,21 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
         Files.deleteIfExists(bootMarker);
         Files.deleteIfExists(mirrorPath.resolve(CLOSED_MARKER_NAME));
         NodeDirectory.deleteTree(mirrorPath);
-        mirror = RocksRowStore.openUnsyncedRows(directory, directory.openSubdirectory(DIRECTORY_NAME));
+        sequenceFile = openSequenceFile(mirrorPath);
         try {
+            mirror = RocksRowStore.openUnsyncedRows(directory, directory.openSubdirectory(DIRECTORY_NAME));
+        } catch (IOException | RuntimeException e) {
+            sequenceFile.close();
+            throw e;
+        }
+        try {
+            sequenceNumber = sequenceFile.readSequenceNumber();
             copyRows();
+            syncSequenceFile();
             Files.createFile(bootMarker);
         } catch (IOException | RuntimeException e) {
             mirror.close();
+            sequenceFile.close();
             throw e;
         }
     }
@@ -58,7 +77,41 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
             throw new CorruptRecordException(
                     path + " is incomplete, or was not closed before the machine restarted", null);
         }
-        return RocksRowStore.openUnsyncedRows(directory, path);
+        RocksRowStore mirror = RocksRowStore.openUnsyncedRows(directory, path);
+        try (SequenceFile sequenceFile = openSequenceFile(path)) {
+            ByteString row = mirror.getRow(SEQUENCE_ROW_KEY);
+            long lastNumber = row == null ? 0 : Longs.fromByteArray(row.toByteArray());
+            long expectedNumber = sequenceFile.readSequenceNumber();
+            if (lastNumber < expectedNumber) {
+                throw new CorruptRecordException(
+                        path + " has lost writes: it ends at batch " + lastNumber + " instead of " + expectedNumber,
+                        null);
+            }
+            return mirror;
+        } catch (IOException | RuntimeException e) {
+            mirror.close();
+            throw e;
+        }
+    }
+
+    private static SequenceFile openSequenceFile(Path mirrorPath) throws IOException {
+        return new SequenceFile(mirrorPath.resolveSibling(SEQUENCE_FILE_NAME));
+    }
+
+    /** Makes the loss of the batches that have been mirrored so far detectable. */
+    void syncSequenceFile() throws IOException {
+        sequenceFile.syncFile();
+    }
+
+    private void writeMirror(Map<ByteString, Optional<ByteString>> changes) {
+        Map<ByteString, Optional<ByteString>> batch = new HashMap<>(changes);
+        batch.put(SEQUENCE_ROW_KEY, Optional.of(ByteString.copyFrom(Longs.toByteArray(++sequenceNumber))));
+        mirror.writeRows(batch);
+        try {
+            sequenceFile.writeSequenceNumber(sequenceNumber);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Only Linux has a boot id. On other systems, no later call returns the same name. */
@@ -79,19 +132,19 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
             records.scanRows(prefix, prefix, (key, row) -> {
                 batch.put(key, Optional.of(row));
                 if (batch.size() == COPY_BATCH_ROW_COUNT) {
-                    mirror.writeRows(batch);
+                    writeMirror(batch);
                     batch.clear();
                 }
                 return true;
             });
         }
-        mirror.writeRows(batch);
+        writeMirror(batch);
     }
 
     /** The mirror comes first, so that it holds every row that a reader may have seen. */
     @Override
     public void writeRows(Map<ByteString, Optional<ByteString>> changes) {
-        mirror.writeRows(Maps.filterKeys(changes, key -> key.byteAt(0) != CONTENT_ROW_KIND));
+        writeMirror(Maps.filterKeys(changes, key -> key.byteAt(0) != CONTENT_ROW_KIND));
         records.writeRows(changes);
     }
 
@@ -132,7 +185,8 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
             return;
         }
         isClosed = true;
-        try (mirror) {
+        try (mirror;
+                sequenceFile) {
             mirror.syncLog();
             Files.createFile(mirrorPath.resolve(CLOSED_MARKER_NAME));
             NodeDirectory.syncPath(mirrorPath);

@@ -75,7 +75,12 @@ final class NodeRuntime implements AutoCloseable {
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
         ContentEraser eraser = new ContentEraser(directory, rows, tasks::isUp);
         startThread("erase", () -> repeatTask(config.scrubInterval(), eraser::eraseIfDue));
-        startThread("sequence", () -> repeatTask(SEQUENCE_SYNC_INTERVAL, rows::syncSequenceFile));
+        startThread(
+                "sequence",
+                () -> repeatTask(SEQUENCE_SYNC_INTERVAL, () -> {
+                    rows.syncSequenceFile();
+                    mirroredRows.syncSequenceFile();
+                }));
         startThread("reclaim", () -> repeatTask(RECLAIM_INTERVAL, blobs::reclaimSpace));
     }
 

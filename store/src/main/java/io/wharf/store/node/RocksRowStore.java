@@ -98,7 +98,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         this.directory = directory;
         this.path = path;
         RocksLibrary.loadLibrary();
-        sequenceFile = new SequenceFile(path);
+        sequenceFile = new SequenceFile(path.resolve(SequenceFile.FILE_NAME));
         long syncedSequenceNumber = sequenceFile.readSequenceNumber();
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {

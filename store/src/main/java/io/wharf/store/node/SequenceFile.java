@@ -10,6 +10,7 @@ import java.nio.file.Path;
  * A lower bound of the sequence number up to which RocksDB has synced its write-ahead log. RocksDB ends its recovery at
  * the first invalid record, whether that is a torn tail or corruption; only corruption ends below this bound. The file is
  * written after each sync of the log, so every version of it is a valid bound and a write need not sync it.
+ * {@link MirroredRowStore} keeps a bound of its batches in the same format.
  */
 final class SequenceFile implements AutoCloseable {
     static final String FILE_NAME = "SYNCED_SEQUENCE";
@@ -19,8 +20,8 @@ final class SequenceFile implements AutoCloseable {
     // An interrupt would close a FileChannel.
     private final RandomAccessFile file;
 
-    SequenceFile(Path recordsDirectory) throws IOException {
-        file = new RandomAccessFile(recordsDirectory.resolve(FILE_NAME).toFile(), "rw");
+    SequenceFile(Path path) throws IOException {
+        file = new RandomAccessFile(path.toFile(), "rw");
     }
 
     /** Returns 0 if the file is new or torn. */

@@ -2,6 +2,7 @@ package io.wharf.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.replica.CorruptRecordException;
@@ -9,7 +10,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class MirroredRowStoreTest {
@@ -56,6 +61,49 @@ class MirroredRowStoreTest {
 
         assertThatThrownBy(() -> MirroredRowStore.openCompleteMirror(directory).close())
                 .isInstanceOf(CorruptRecordException.class);
+    }
+
+    /** A file system that fails and is mounted again loses unsynced writes, although the boot id stays. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesMirrorThatLostWritesButKeptItsMarker(boolean isFromEarlierRun, @TempDir Path copyParent)
+            throws IOException {
+        Path copyPath = copyParent.resolve("mirror");
+        if (isFromEarlierRun) {
+            StorageClusterFixture.copyTree(mirrorPath, copyPath);
+        }
+        try (RocksRowStore records = new RocksRowStore(directory);
+                MirroredRowStore rows = new MirroredRowStore(directory, records)) {
+            if (!isFromEarlierRun) {
+                // RocksDB deletes its first log in the background.
+                await().ignoreException(NoSuchFileException.class)
+                        .atMost(Duration.ofMinutes(1))
+                        .untilAsserted(() -> {
+                            NodeDirectory.deleteTree(copyPath);
+                            StorageClusterFixture.copyTree(mirrorPath, copyPath);
+                        });
+            }
+            rows.writeRows(Map.of(WRITTEN_KEY, Optional.empty()));
+        }
+        MirroredRowStore.openCompleteMirror(directory).close();
+        NodeDirectory.deleteTree(mirrorPath);
+        StorageClusterFixture.copyTree(copyPath, mirrorPath);
+
+        assertMirrorIsRefused();
+    }
+
+    @Test
+    void refusesEmptiedMirrorThatKeptItsMarker() throws IOException {
+        NodeDirectory.deleteTree(mirrorPath);
+        Files.createFile(Files.createDirectory(mirrorPath).resolve("CLOSED"));
+
+        assertMirrorIsRefused();
+    }
+
+    private void assertMirrorIsRefused() {
+        assertThatThrownBy(() -> MirroredRowStore.openCompleteMirror(directory).close())
+                .isInstanceOf(CorruptRecordException.class)
+                .hasMessageContaining("has lost writes");
     }
 
     private void changeBootId() throws IOException {
