@@ -66,7 +66,7 @@ class SummaryCacheTest {
                 .isBetween(500L, 600L);
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1110)))
                 .as("a small step reads ahead")
-                .isBetween(500L, 1000L);
+                .isEqualTo(899);
 
         database.deleteFacts(1200, 1250);
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1300))).isEqualTo(50);
@@ -135,6 +135,27 @@ class SummaryCacheTest {
         assertThat(rowCount).isBetween((long) stepCount, 30L * stepCount);
     }
 
+    /** A filtered aggregate of an expression that can fail is never read ahead. */
+    @Test
+    void readsAtMost30RowsForEachSmallStepWithoutReadAhead() {
+        String template = TOTALS.replace("max(price)", "max(price), sum(quantity * 7) FILTER (WHERE quantity > 1)");
+        fixture.repeatQuery(formatQuery(template, 1000));
+        database.insertFacts(200);
+        assertThat(fixture.checkQuery(formatQuery(template, 1100))).isBetween(250L, 350L);
+        database.flushTail();
+        assertThat(fixture.checkQuery(formatQuery(template, 1100))).isEqualTo(1);
+        assertThat(fixture.checkQuery(formatQuery(template, 1100), database.createUncommittedSnapshot()))
+                .isBetween(500L, 600L);
+        assertThat(fixture.checkQuery(formatQuery(template, 1110))).isBetween(1L, 30L);
+
+        database.insertFacts(70_000);
+        assertThat(fixture.checkQuery(formatQuery(template, 1120))).isBetween(1L, 30L);
+
+        database.insertFacts(2000);
+        fixture.sweepSummaries();
+        assertThat(fixture.checkQuery(formatQuery(template, 1130))).isBetween(1L, 30L);
+    }
+
     @Test
     void preparesBulkWritesAndFollowsIdleTables() {
         fixture.repeatQuery(formatQuery(TOTALS, 1000));
@@ -143,7 +164,7 @@ class SummaryCacheTest {
 
         database.insertFacts(2000);
         fixture.sweepSummaries();
-        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1020))).isBetween(1L, 150L);
+        assertThat(fixture.checkQuery(formatQuery(TOTALS, 1020))).isEqualTo(92);
         assertThat(fixture.checkQuery(formatQuery(TOTALS, 1040)))
                 .as("these rows were read ahead")
                 .isZero();
