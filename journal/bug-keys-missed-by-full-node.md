@@ -12,8 +12,16 @@
 
 **Rejected.** Accepting a completion without its value: a reader would return a write that only one disk holds.
 
-**Limit.** The repair runs every 5 s. What the node missed after its last pass must still fit into a 32nd of the reserve. With less than that free, the node stores neither ballots nor values.
+**A burst before the failure.** At first only the repair stored ballots, every 5 s. On real processes, a burst of log entries just before the second node stopped exceeded a 32nd of the reserve, and a compute node could not start. A full replica now learns the ballots of log entries every 0.1 s, without reading their content (`RecoveryScenarioTest.readsLogEntriesThatAFullNodeMissedShortlyBeforeAnotherNodeStops`).
 
-**Cost.** Three small rows for each missed key on a full node.
+**Limit.** What the node missed after its last pass, or while it was unreachable, must still fit into a 32nd of the reserve. With less than that free, it stores neither ballots nor values, because RocksDB stops at its first ENOSPC. A lower threshold only moves this limit. A node that cannot write must not complete a read either. Let A be full, and B stopped:
+
+1. A write x reaches only C, and its client dies. C's disk is the same as if B had accepted x too.
+2. A read returns x, although A has stored nothing.
+3. C's disk is replaced, and B returns. A and B report x as absent.
+
+`StorageMajorityTest.readsKeyThatANodeWithoutAnyReserveMissed` is expected to fail.
+
+**Cost.** Three small rows for each missed key on a full node, and ten comparisons of digests a second with each peer.
 
 **Tests.** `readsKeysThatAFullNodeMissedAfterAnotherNodeStops` in `RecoveryScenarioTest` and `StorageRepairTest`, and `RecoveryScenarioTest.isNotUpWithAnOldDiskWhoseOnlySourceIsAFullNode`. The full disks of the random simulation omit values too.

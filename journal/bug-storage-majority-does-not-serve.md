@@ -18,6 +18,8 @@ With one witness, B and C must not serve:
 
 Their disks are exactly those of a run without x, in which two nodes and all witnesses must serve. They would report x as absent. A second model-run developer checked this history. A second witness avoids the outage.
 
+A third developer considered letting all three nodes exclude a silent W, so that B and C could serve if A fails later. A would then have to refuse step 3 even if B's disk is intact, although the released guarantee requires it to serve. The sets {B, C} and {A, B, W} share only B, so both can be quorums only if B's disk is never old.
+
 **Failed attempt.** Commit 437bb267 gave local clusters a second witness, and this case then served. But a pairing needs all witnesses, so a script that replaces a disk and starts the documented nodes by name no longer finished. We reverted it.
 
 **Test.** `StorageMajorityTest.servesWithoutTheOnlyWitnessAndOneNode` is expected to fail.

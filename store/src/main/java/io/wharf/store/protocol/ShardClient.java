@@ -136,7 +136,11 @@ public final class ShardClient {
     /** Returns the node's reply, or throws {@link StoreUnavailableException} unless it is OK. */
     @CanIgnoreReturnValue
     public Reply requireReply(int node, Request.Builder request) {
-        Reply reply = callNode(node, request);
+        return checkReply(node, request, callNode(node, request));
+    }
+
+    /** Returns {@code reply}, or throws {@link StoreUnavailableException} unless it is OK. */
+    public Reply checkReply(int node, Request.Builder request, Reply reply) {
         if (reply.getCode() != Reply.Code.OK) {
             throw new StoreUnavailableException(
                     request.getOperationCase() + " of shard " + shard.getFirstSlot() + " on node " + node + ": "

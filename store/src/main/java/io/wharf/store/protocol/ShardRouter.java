@@ -50,6 +50,10 @@ public final class ShardRouter {
     /** The nodes whose last answer to a comparison of maps was that they belong to another cluster. */
     private final Set<Integer> foreignNodes = ConcurrentHashMap.newKeySet();
 
+    /** The nodes whose last reported map version shows that they have no cluster id. */
+    private final Set<Integer> unidentifiedNodes = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean trustsOnlyRemainingMap;
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
 
@@ -68,6 +72,11 @@ public final class ShardRouter {
                 .sorted()
                 .toList();
         this.timeout = timeout;
+    }
+
+    /** Applies {@code --accept-data-loss}: one node's map is trusted if two nodes report that they have no cluster id. */
+    public void trustOnlyRemainingMap() {
+        trustsOnlyRemainingMap = true;
     }
 
     public Environment getEnvironment() {
@@ -249,6 +258,11 @@ public final class ShardRouter {
         if (reply.hasMap()) {
             reportedClusterIds.put(node, reply.getMap().getClusterId());
         }
+        if (reply.getMapVersion() <= ShardLayout.INITIAL_VERSION) {
+            unidentifiedNodes.add(node);
+        } else {
+            unidentifiedNodes.remove(node);
+        }
         if (reply.hasMap() && isTrusted(node, reply, current)) {
             adoptMap(reply.getMap());
         } else if (current != null && reply.getMapVersion() < current.layout().getVersion()) {
@@ -268,6 +282,7 @@ public final class ShardRouter {
                 current != null && (current.layout().getMap().getClusterId() != 0 || map.getClusterIdPending());
         return continuesMap
                 || reply.getMapConfirmed()
+                || (trustsOnlyRemainingMap && unidentifiedNodes.size() >= 2)
                 || Collections.frequency(reportedClusterIds.values(), map.getClusterId()) >= 2;
     }
 

@@ -13,8 +13,14 @@ import java.util.concurrent.TimeUnit;
 public final class DiskWatchdog {
     private static final long WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Applies for this long after a write that ended late, so that a disk which is only slow still takes part in a rejoin. */
-    private static final long SLOW_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /**
+     * Applies for {@link #SLOW_PERIOD_NANOS} after a write that ended late, so that a disk which is only slow still takes part in
+     * a rejoin. It exceeds the 2 s that a client waits for a vote, and leaves the peers 2 s of an operation's 5 s to pair.
+     */
+    private static final long SLOW_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     /** Scans and threads of low priority are slow on a busy node. */
     private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -38,7 +44,7 @@ public final class DiskWatchdog {
             finishOperation.run();
             long endNanos = environment.getTimeNanos();
             if (endNanos - startNanos > WRITE_TIMEOUT_NANOS) {
-                slowPeriodEndNanos = endNanos + SLOW_WRITE_TIMEOUT_NANOS;
+                slowPeriodEndNanos = endNanos + SLOW_PERIOD_NANOS;
             }
         };
     }
@@ -56,7 +62,7 @@ public final class DiskWatchdog {
 
     /** Returns whether the operator should be told. A single slow sync, which peers already avoid, does not count. */
     public boolean isHung() {
-        return isOverdueBy(SLOW_WRITE_TIMEOUT_NANOS - WRITE_TIMEOUT_NANOS);
+        return isOverdueBy(REPORT_DELAY_NANOS);
     }
 
     private boolean isOverdueBy(long marginNanos) {

@@ -118,6 +118,10 @@ public final class NodeReplicas {
         return rows.hasSpace();
     }
 
+    boolean hasSpaceOnlyForBallots() {
+        return !rows.hasSpace() && rows.hasSpaceForBallots();
+    }
+
     /** Records that a quorum has answered a request with this node's cluster id. */
     void confirmMap() {
         mapConfirmed = true;

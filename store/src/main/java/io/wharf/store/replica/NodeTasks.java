@@ -72,6 +72,9 @@ public final class NodeTasks {
     }
 
     public void startTasks() {
+        if (settings.acceptDataLoss()) {
+            router.trustOnlyRemainingMap();
+        }
         if (settings.trustDisk()) {
             replicas.getAssignment().replicas().values().forEach(Replica::trustDisk);
         }

@@ -112,10 +112,13 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
 
     /** Fences the replica and returns it with its new status. */
     Peer applyFence(Fence.Builder fence) {
-        return new Peer(
-                shard,
-                node,
-                callIfUnfenced(shard.createRequest().setFence(fence)).getStatus());
+        Request.Builder request =
+                shard.createRequest().setFence(fence).setGuard(createGuard().setFenceCount(status.getFenceCount()));
+        Reply reply = shard.callNode(node, request);
+        if (reply.getCode() == Reply.Code.CONDITION_FAILED) {
+            throw new FenceConflictException(shard.getShard().getFirstSlot(), node);
+        }
+        return new Peer(shard, node, shard.checkReply(node, request, reply).getStatus());
     }
 
     private Guard.Builder createGuard() {

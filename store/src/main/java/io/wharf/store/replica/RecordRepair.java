@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Brings a voting replica up to date with the writes that it missed, so that every record has three copies. */
 final class RecordRepair {
@@ -29,6 +30,15 @@ final class RecordRepair {
     }
 
     void repairRecords() {
+        findMissedRecords(this::learnRecords);
+    }
+
+    /** Stores the ballots of the chosen records that a full replica has refused. It reads no content. */
+    void repairBallots() {
+        findMissedRecords(this::learnBallots);
+    }
+
+    private void findMissedRecords(BiConsumer<Peer, List<Difference>> consumer) {
         Map<Integer, Peer> peers = Peer.pollReplicas(shard);
         Peer self = peers.remove(nodeIndex);
         if (self == null || !self.status().getVoting()) {
@@ -36,18 +46,35 @@ final class RecordRepair {
         }
         for (Peer peer : peers.values()) {
             if (peer.status().getVoting() && !Records.excludesNode(peer.getState(), nodeIndex)) {
-                Differences.findDifferences(self, peer, differences -> learnRecords(self, differences));
+                Differences.findDifferences(self, peer, differences -> {
+                    List<Difference> missed = differences.stream()
+                            .filter(Difference::isRemoteHigher)
+                            .toList();
+                    if (!missed.isEmpty()) {
+                        consumer.accept(self, missed);
+                    }
+                });
             }
         }
     }
 
-    /** A voting replica has made promises, so it may install only records that are known to be chosen. */
-    private void learnRecords(Peer self, List<Difference> differences) {
-        List<Difference> missed =
-                differences.stream().filter(Difference::isRemoteHigher).toList();
-        if (missed.isEmpty()) {
-            return;
+    /** Leaves writes in flight to the next pass, and values that may use the reserve to {@link #repairRecords}. */
+    private void learnBallots(Peer self, List<Difference> missed) {
+        RecordList.Builder ballots = RecordList.newBuilder();
+        for (Difference difference : missed) {
+            KeyRecord chosen = proposer.readRecord(difference.key(), false).record();
+            if (Records.isHigher(chosen.getBallot(), difference.localBallot())
+                    && !OmittedValues.mayUseReserve(chosen)) {
+                ballots.addRecords(OmittedValues.omitValue(chosen));
+            }
         }
+        if (ballots.getRecordsCount() > 0) {
+            self.callInGeneration(shard.createRequest().setInstallRecords(ballots));
+        }
+    }
+
+    /** A voting replica has made promises, so it may install only records that are known to be chosen. */
+    private void learnRecords(Peer self, List<Difference> missed) {
         shard.getEnvironment().sleepNanos(SETTLE_DELAY.toNanos());
         RecordList.Builder batch = RecordList.newBuilder();
         int batchBytes = 0;

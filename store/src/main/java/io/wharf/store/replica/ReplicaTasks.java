@@ -80,7 +80,17 @@ public final class ReplicaTasks {
                         }
                     },
                     () -> replicas.hasSpaceForRecords() ? getMonitorInterval() : settings.repairInterval());
-            startTask("repair", new RecordRepair(shard, proposer, nodeIndex)::repairRecords, settings::repairInterval);
+            RecordRepair recordRepair = new RecordRepair(shard, proposer, nodeIndex);
+            startTask("repair", recordRepair::repairRecords, settings::repairInterval);
+            // If a peer stops, every value whose ballot a full replica lacks must fit into its reserve.
+            startTask(
+                    "ballots",
+                    () -> {
+                        if (replicas.hasSpaceOnlyForBallots()) {
+                            recordRepair.repairBallots();
+                        }
+                    },
+                    () -> replicas.hasSpaceOnlyForBallots() ? RECOVERY_INTERVAL : MONITOR_INTERVAL);
             if (shard.getNodes().getFirst() == nodeIndex) {
                 startTask("purge", () -> TombstonePurge.purgeTombstones(shard, nodeIndex), settings::purgeInterval);
             }

@@ -310,6 +310,25 @@ class RecoveryScenarioTest {
         assertFirstValueIsRead();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void rebuildsTwoEmptyDisksFromARestartedNodeOnlyIfDataLossIsAccepted(int witnessCount) {
+        startCluster(3, 3, witnessCount);
+        putKeys("key-", 20);
+        advanceTime(Duration.ofSeconds(5));
+        nodes.get(0).emptyDisk();
+        nodes.get(1).emptyDisk();
+        IntStream.range(0, nodes.size()).forEach(node -> faults.restartNode(node, 0));
+        advanceTime(Duration.ofSeconds(20));
+        assertThat(nodes).noneMatch(SimulatedNode::isUp);
+
+        nodes.get(0).acceptDataLoss();
+        faults.restartNode(0, 0);
+
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertKeyCount("key-", 20);
+    }
+
     /** Only node 0 accepts a second value of key-0. Nodes 0 and 1 then stop, and all content of node 0 is unreadable. */
     private void loseValueOfUnfinishedWrite() {
         network.setRequestListener((host, request) -> {
@@ -368,6 +387,55 @@ class RecoveryScenarioTest {
         assertMissedKeysAreReadable();
         runOnStore(store -> store.deleteObject("missed-0"));
         assertKeyCount("missed-", 19);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 800, 1200})
+    void readsLogEntriesThatAFullNodeMissedShortlyBeforeAnotherNodeStops(int startDelayMillis) {
+        startCluster(3, 3, 1);
+        nodes.get(0).getDisk().setFull(true);
+        nodes.get(0).getDisk().exhaustCompletionBudget();
+        advanceTime(Duration.ofMillis(1000 + startDelayMillis));
+        List<String> keys =
+                IntStream.range(0, 20).mapToObj("log/%020d"::formatted).toList();
+        runOnStore(store -> keys.forEach(key -> store.putObject(key, CONTENT)));
+        advanceTime(Duration.ofMillis(400));
+        nodes.get(1).crashNode();
+
+        runOnStore(store -> keys.forEach(
+                key -> assertThat(store.getObject(key).orElseThrow().content()).isEqualTo(CONTENT)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void resumesWithinFiveSecondsIfADiskHangsAgainDuringARestart(int firstStallSeconds) {
+        startCluster(3, 3, 1);
+        Duration firstStall = Duration.ofSeconds(firstStallSeconds);
+        nodes.get(0).stallDisk(loop.getTimeNanos() + firstStall.toNanos());
+        putKeys("before-", 1);
+        advanceTime(firstStall.plusSeconds(2));
+
+        nodes.get(0).stallDisk(loop.getTimeNanos() + HOUR_NANOS);
+        faults.restartNode(1, 0);
+
+        assertThat(measureTime(() -> putKeys("after-", 1))).isLessThan(Duration.ofSeconds(5));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 0", "400, 0", "400, 1", "1200, 0"})
+    void endsFenceConflictsOfNodesWithSlowDisks(int syncMillis, int witnessCount) {
+        startCluster(3, 3, witnessCount);
+        Duration syncTime = Duration.ofMillis(syncMillis);
+        for (int restart = 0; restart < 3; restart++) {
+            IntStream.range(0, nodes.size()).forEach(node -> faults.restartNode(node, 0));
+
+            Duration recoveryTime = measureTime(() -> awaitCondition(() -> {
+                nodes.forEach(node -> node.stallDisk(loop.getTimeNanos() + syncTime.toNanos()));
+                return nodes.stream().allMatch(SimulatedNode::isUp);
+            }));
+
+            assertThat(recoveryTime).isLessThan(syncTime.multipliedBy(80));
+        }
     }
 
     @Test

@@ -45,6 +45,9 @@ final class StoreSimulation {
     private static final Duration OUTAGE_STEP = Duration.ofSeconds(9);
     private static final int OUTAGE_STEP_COUNT = 3;
 
+    /** The usual time from the start of a move to the swap of its members. */
+    private static final Duration ADVANCE_COPY_TIME = Duration.ofSeconds(1);
+
     /** What a run covered. Equal seeds give equal summaries. */
     record Summary(
             long operationCount,
@@ -83,6 +86,8 @@ final class StoreSimulation {
     private int faultsDuringMoves;
     private int progressCheckCount;
     private int completedOperationCount;
+    private int moveKeyCount;
+    private long advanceCopyEndNanos;
 
     StoreSimulation(long seed, PlantedBug bug) {
         this(seed, bug, false);
@@ -185,6 +190,9 @@ final class StoreSimulation {
                             && shard.equals(getLatestLayout().getShard(MapRegister.KEY))
                             && random.nextBoolean()) {
                         loseVoterOfMap(shard);
+                    }
+                    if (shard.hasIncoming()) {
+                        advanceCopyEndNanos = loop.getTimeNanos() + ADVANCE_COPY_TIME.toNanos();
                     }
                     faults.injectMoveFault(shard);
                     faultsDuringMoves++;
@@ -399,6 +407,10 @@ final class StoreSimulation {
                 }
                 completedOperationCount++;
             });
+            if (loop.getTimeNanos() < advanceCopyEndNanos && random.nextInt(4) == 0) {
+                // No later write of this key hides that a handover has lost it.
+                tryOperation(() -> client.createKey("during-move-" + moveKeyCount++, 0));
+            }
         }
     }
 
