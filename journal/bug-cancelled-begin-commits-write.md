@@ -7,6 +7,7 @@
 **Cause.** The driver sends `BEGIN` as a separate request, and the statement without waiting. Since [a cancel request stays pending](bug-cancel-between-statements.md), it could fail `BEGIN`,
 and the statement then committed alone. No release has this bug.
 
-**Fix.** A cancel request does not fail `BEGIN` or `ROLLBACK`. It still applies to a later statement of the same request. This costs nothing, and no other fix was tried.
+**Fix.** A cancel request does not fail `BEGIN`, `ROLLBACK` or a savepoint statement. After a failed `SAVEPOINT`, the driver's `autosave` would undo the preceding statement too.
+The request still applies to a later statement of the same request. This costs nothing, and no other fix was tried.
 
-**Test.** `RequestStateTest.cancelRequestDoesNotFailBeginOrRollback`.
+**Test.** `RequestStateTest.cancelRequestDoesNotFailTransactionControl`.

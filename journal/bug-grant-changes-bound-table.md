@@ -11,6 +11,8 @@ then applied the row positions of one table to the other.
 **Fix.** `SearchPathFilter` decides once for each schema and execution, and the statements of a batch share it. A later binding keeps the table, and fails if the privilege
 is gone. DDL always confirms that a schema is skipped. No other fix was tried.
 
+A concurrent `CREATE TABLE` earlier in the path moved an acknowledged write in the same way. That does not depend on the filter, and is now 40001.
+
 **Cost.** Two storage requests for DDL whose path has an unusable schema.
 
 **Test.** `ConcurrentGrantTest`.

@@ -80,4 +80,11 @@ class ConcurrentGrantTest extends AccessTestBase {
         assertThat(first.query("SELECT count(*), count(DISTINCT id) FROM draft"))
                 .containsExactly("1002|1002");
     }
+
+    @Test
+    void catchUpDoesNotWriteNewTableEarlierInThePath() {
+        remote.execute("SET search_path = team, public; BEGIN; DELETE FROM accounts");
+        local.execute("UPDATE accounts SET balance = 0; CREATE TABLE team.accounts AS TABLE accounts");
+        remote.expectError("COMMIT", "40001");
+    }
 }

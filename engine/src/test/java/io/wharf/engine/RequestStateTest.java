@@ -81,12 +81,12 @@ class RequestStateTest extends EngineTestBase {
     }
 
     @Test
-    void cancelRequestDoesNotFailBeginOrRollback() {
-        for (String sql : List.of("BEGIN", "ROLLBACK")) {
+    void cancelRequestDoesNotFailTransactionControl() {
+        for (String sql : List.of("BEGIN", "SAVEPOINT s", "ROLLBACK TO s", "RELEASE s", "ROLLBACK")) {
             var statement = local.session.prepareStatement(
                     local.session.parseStatements(sql).getFirst(), List.of());
             local.session.cancelStatement();
-            assertThat(local.execute(statement).tag()).isEqualTo(sql);
+            assertThat(sql).startsWith(local.execute(statement).tag());
         }
     }
 }

@@ -123,8 +123,7 @@ public final class Session implements SqlSession {
             }
             state.activeStatement.deactivateRun();
             Command.Utility command = ((UtilityHandle) statement).command();
-            // Drivers send statements after BEGIN without waiting for its result. If it failed, each would commit.
-            if (!(command instanceof Command.Begin || command instanceof Command.Rollback)) {
+            if (isCancellable(command)) {
                 state.activeStatement.continueRequest();
             }
             StatementResult result = runPhase(() -> utilities.executeUtility(command, endsTransaction));
@@ -251,6 +250,21 @@ public final class Session implements SqlSession {
         state.namedStatements.removeAllStatements();
         state.settings.releaseHeap();
         state.dropTemporarySchema();
+    }
+
+    /**
+     * Drivers send a statement after BEGIN or SAVEPOINT without waiting for the result. If those failed, the statement would commit
+     * alone, or the driver would roll back to an earlier savepoint of the same name.
+     */
+    private static boolean isCancellable(Command.Utility command) {
+        return switch (command) {
+            case Command.Begin _,
+                    Command.Savepoint _,
+                    Command.ReleaseSavepoint _,
+                    Command.RollbackToSavepoint _,
+                    Command.Rollback _ -> false;
+            default -> true;
+        };
     }
 
     private void becomeIdle() {

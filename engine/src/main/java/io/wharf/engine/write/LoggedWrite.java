@@ -163,7 +163,9 @@ public final class LoggedWrite implements LoggedStatement {
     private Workspace rerunStatement(Workspace before, Supplier<@Nullable RowBatch> knownChanges, String reason) {
         if (!statement.canRunAgain()) {
             throw createConflict(
-                    "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
+                    run == null
+                            ? "The transaction has released the snapshot of a COPY to save memory. Use REPEATABLE READ."
+                            : "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
         }
         if (slowRerunCount == MAX_SLOW_RERUN_COUNT) {
             throw createConflict(

@@ -160,7 +160,7 @@ public final class WriteStatement {
 
     /** Does the work of a point write that later runs need not repeat: evaluates its rows, and reads their targets in {@code state}. */
     void prefetchRows(DatabaseState state) {
-        plan = scope.bindPlan(state.getCatalog());
+        setPlan(scope.bindPlan(state.getCatalog()));
         prefetchTargets(state);
     }
 
@@ -236,7 +236,7 @@ public final class WriteStatement {
     public Workspace runStatement(Workspace workspace) {
         try {
             scope.getCancellation().throwIfCancelled();
-            plan = scope.bindPlan(workspace.getSnapshot().getCatalog());
+            setPlan(scope.bindPlan(workspace.getSnapshot().getCatalog()));
             return scope.getCancellation().runWithCancellableWaits(() -> runPlan(workspace, null));
         } catch (WharfException e) {
             lastError = e;
@@ -317,10 +317,24 @@ public final class WriteStatement {
     boolean rebindPlan(SchemaCatalog catalog) {
         BoundPlan newPlan = scope.bindPlan(catalog);
         if (!CommandQueries.areEquivalent(plan.getCommand(), newPlan.getCommand())) {
-            plan = newPlan;
+            setPlan(newPlan);
             return true;
         }
         return false;
+    }
+
+    /** A write whose outcome the client has seen must not move to a table of the same name in another schema of the search path. */
+    private void setPlan(BoundPlan newPlan) {
+        Write oldWrite = CommandQueries.findWrite(plan.getCommand());
+        Write newWrite = CommandQueries.findWrite(newPlan.getCommand());
+        if (reported
+                && oldWrite != null
+                && newWrite != null
+                && !oldWrite.table().schemaName().equals(newWrite.table().schemaName())) {
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
+        }
+        plan = newPlan;
     }
 
     /** {@code snapshot} is that of the last run of {@code write}. */
