@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -198,7 +199,7 @@ public final class LegacyDateTimeParser {
                     setZone(
                             word.contains("/")
                                     ? TimeZones.parseZone(word)
-                                    : TimeZones.findZone(word).orElseThrow(this::createSyntaxError));
+                                    : findZone(word).orElseThrow(this::createSyntaxError));
                 }
             }
         }
@@ -268,5 +269,11 @@ public final class LegacyDateTimeParser {
     private WharfException createOverflowError() {
         return new WharfException(
                 SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+    }
+
+    /** An abbreviation had its latest offset at every date, and took precedence over a zone of the same name. */
+    private static Optional<ZoneId> findZone(String word) {
+        return TimeZones.findReference(word, ZoneOffset.UTC)
+                .map(reference -> reference.resolveZone(DateTimes.INFINITE_TIMESTAMP));
     }
 }

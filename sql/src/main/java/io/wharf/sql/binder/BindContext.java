@@ -229,14 +229,19 @@ final class BindContext {
         try {
             viewContext.relations.expandView(view);
         } catch (WharfException error) {
-            // An earlier version may have dropped a key that the view needs.
-            if (error.getSqlState() != SqlState.GROUPING_ERROR) {
-                throw error;
-            }
+            // An earlier version may have dropped a key that the view needs, or accepted a query that is now invalid.
+            requireDefinitionError(error);
         }
         return viewContext.scans.stream()
                 .anyMatch(scan -> scan.table().id() == tableId
                         && scan.columns().stream().anyMatch(viewContext.keyDependentSymbols::contains));
+    }
+
+    /** Throws {@code error} if it concerns the statement, and not the stored text that was being bound. */
+    static void requireDefinitionError(WharfException error) {
+        if (error.getSqlState().getCode().startsWith("5")) {
+            throw error;
+        }
     }
 
     /** Returns the table id of each scan so far, with repeats. */

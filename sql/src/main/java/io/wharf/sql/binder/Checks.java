@@ -72,7 +72,8 @@ final class Checks {
     static CheckConstraint replaceText(
             BindContext context, TableDefinition table, CheckConstraint check, TableDefinition renamed, String sql) {
         List<Expression> row = Field.referenceSymbols(context.createSymbols(table.getColumnTypes()));
-        if (!bindText(context, table, check.sql(), row).equals(bindText(context, renamed, sql, row))) {
+        if (isValid(context, table, check)
+                && !bindText(context, table, check.sql(), row).equals(bindText(context, renamed, sql, row))) {
             throw WharfException.createUnsupported("renaming this column in check constraint \"" + check.name() + "\"");
         }
         return new CheckConstraint(check.name(), sql, check.columnIds());
@@ -84,6 +85,9 @@ final class Checks {
      */
     static CheckConstraint keepLiteralTypes(
             BindContext context, TableDefinition table, CheckConstraint check, TableDefinition altered) {
+        if (!isValid(context, table, check)) {
+            return check;
+        }
         Map<Integer, SqlType> oldTypes = new HashMap<>();
         Map<Integer, SqlType> newTypes = new HashMap<>();
         context.collectLiteralTypes(oldTypes, () -> checkCondition(context, table, check.sql()));
@@ -96,6 +100,17 @@ final class Checks {
         String sql = LiteralReplacement.addCasts(check.sql(), oldTypes);
         checkCondition(context, altered, sql);
         return new CheckConstraint(check.name(), sql, check.columnIds());
+    }
+
+    /** An earlier version may have stored a condition that is now invalid. It refuses writes, but not changes of the table. */
+    private static boolean isValid(BindContext context, TableDefinition table, CheckConstraint check) {
+        try {
+            context.collectLiteralTypes(new HashMap<>(), () -> checkCondition(context, table, check.sql()));
+            return true;
+        } catch (WharfException error) {
+            BindContext.requireDefinitionError(error);
+            return false;
+        }
     }
 
     private static void checkCondition(BindContext context, TableDefinition table, String sql) {

@@ -1,0 +1,84 @@
+package io.wharf.sql.binder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.data.CheckConstraint;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.command.Command;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Definitions that an earlier release stored, and that today's binder would refuse as new ones. */
+class StoredDefinitionTest {
+    private final TestCatalog catalog = new TestCatalog("""
+            CREATE TABLE t (id int PRIMARY KEY, amount int, document jsonb, CONSTRAINT c CHECK (document IS NOT NULL));
+            CREATE VIEW v AS SELECT document FROM t""");
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            date        | PDT 2023-11-05           | 2023-11-05
+            time        | 2023-08-17T23:00:08.539Z | 23:00:08.539
+            timestamptz | Dec. 5 2023 10:00 PST    | 2023-12-05 18:00+00
+            timestamptz | 10:00 2023-07-12 CET     | 2023-07-12 09:00+00
+            timestamptz | 10:00 2012-07-12 MSK     | 2012-07-12 07:00+00
+            """)
+    void literalKeepsItsZoneAbbreviation(String type, String storedText, String expectedText) {
+        assertThat(bindStoredLiteral(type, storedText)).isEqualTo(bindStoredLiteral(type, expectedText));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DROP CONSTRAINT t_pkey        | greatest(document, '1') IS NOT NULL
+            RENAME amount TO total        | greatest(document, '1') IS NOT NULL
+            RENAME document TO body       | greatest(body, '1') IS NOT NULL
+            ALTER amount TYPE bigint      | greatest(document, '1') IS NOT NULL
+            DROP COLUMN amount            | greatest(document, '1') IS NOT NULL
+            """)
+    void invalidDefinitionsDoNotBlockAlterTable(String action, String expectedCheck) {
+        TableDefinition table =
+                (TableDefinition) catalog.findRelation("public", "t").orElseThrow();
+        ViewDefinition view =
+                (ViewDefinition) catalog.findRelation("public", "v").orElseThrow();
+        List<CheckConstraint> checks = List.of(new CheckConstraint(
+                "c",
+                "greatest(document, '1') IS NOT NULL",
+                table.checks().getFirst().columnIds()));
+        catalog.putRelation(new TableDefinition(
+                table.id(),
+                "public",
+                "t",
+                table.columns(),
+                List.of(0),
+                4,
+                checks,
+                List.of(),
+                null,
+                List.of(),
+                Map.of()));
+        catalog.putRelation(new ViewDefinition(
+                view.id(),
+                "public",
+                "v",
+                view.columns(),
+                "SELECT greatest(document, '1') FROM t",
+                view.dependencies(),
+                Map.of()));
+
+        Command.ChangeSchema command = (Command.ChangeSchema)
+                catalog.bindStatement("ALTER TABLE t " + action).command();
+        assertThat(command.changes()).hasSize(1);
+        TableDefinition altered = (TableDefinition)
+                ((SchemaChange.AlterRelation) command.changes().getFirst()).definition();
+        assertThat(altered.checks()).extracting(CheckConstraint::sql).containsExactly(expectedCheck);
+    }
+
+    private static Command bindStoredLiteral(String type, String text) {
+        TestCatalog stored = new TestCatalog("");
+        stored.storeView("v", "SELECT '%s'::%s".formatted(text, type));
+        return stored.bindStatement("TABLE v").command();
+    }
+}
