@@ -1,6 +1,6 @@
 # A follower held as many unflushed rows as the owners allowed
 
-**Found by** a model's review of the design. It was shown in a test, but not on separate processes.
+**Found by** a model's review of the design. With failing flushes, a follower with a heap of 512 MB exited at 330 MB of unflushed rows.
 
 **Symptoms.** A node kept ten times its limit of unflushed rows for a database in use, whose owner had a larger limit.
 
@@ -8,9 +8,14 @@
 
 **Fix.** Each node seals the largest open chunks of all databases that it owns or follows, once they take half of its own limit. They are then flushed.
 
-**Cost.** A small follower can cause smaller flushes.
+That does not help while flushes lag, or against deletion masks. So a node also stops advancing its largest followed databases once their rows and masks take 40% of its
+heap, and answers their statements with 53000. The limit also ends the load of a checkpoint. The node resumes at a checkpoint that fits.
 
-**Still open.** While flushes lag, a follower holds up to the owners' limits. Deletion masks are in no budget. Refusing the database on that node was considered and not built:
-open snapshots keep the rows anyway, and a maintenance node that refused it would never flush them.
+**Failed attempts.** Exempting every database that a node maintains: when larger nodes could not flush, the work reached the small one, which exited. It now passes
+the work on. A limit of half of the heap left no room for the next attempt to load.
 
-**Test.** `FollowerHeapTest`, whose tests for lagging flushes and for masks are expected to fail.
+**Cost.** A small follower can cause smaller flushes. It refuses a state that took over 40% of its heap, and that might have fitted.
+
+**Still open.** A node loads a database of any size if it takes it over after a failure, or if no other node can flush it. A refusal would stop the database's writes everywhere.
+
+**Test.** `FollowerHeapTest`, whose test of a takeover is expected to fail.

@@ -21,6 +21,7 @@ import io.wharf.commit.replica.PrefetchListener;
 import io.wharf.commit.replica.Prefetcher;
 import io.wharf.commit.replica.PushReceiver;
 import io.wharf.commit.replica.Relay;
+import io.wharf.commit.replica.Replica;
 import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Subscriptions;
 import io.wharf.common.SqlState;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -281,6 +283,7 @@ public final class CommitService implements AutoCloseable {
             return false;
         }
         String id = found.get().id();
+        checkFitsHeap(id);
         Topology topology = changeTopology(
                 "DROP DATABASE",
                 current -> current.updateDatabases(database -> database.id().equals(id), DatabaseRecord::markDropped));
@@ -291,6 +294,28 @@ public final class CommitService implements AutoCloseable {
             throw createOutcomeUnknown("DROP DATABASE", e);
         }
         return true;
+    }
+
+    /** The final fence needs the database's state. Other errors are ignored, so that a damaged database can be dropped. */
+    private void checkFitsHeap(String databaseId) {
+        try {
+            node.replicas().openReplica(databaseId).getFollower().readToEnd();
+        } catch (RuntimeException e) {
+            if (e instanceof WharfException error && error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES) {
+                throw e;
+            }
+        }
+    }
+
+    /** Returns whether this node refuses the database, because its state does not fit in the heap. */
+    public boolean isOverHeapLimit(String databaseId) {
+        Replica replica = node.replicas().getReplicas().get(databaseId);
+        return replica != null && replica.getFollower().isOverLimit();
+    }
+
+    /** Names the databases that no other node can flush, which this one follows whatever heap they take. */
+    public void setMaintainedDatabases(Set<String> databaseIds) {
+        node.replicas().setMaintainedDatabases(databaseIds);
     }
 
     /** Makes {@code groupName} the database's preferred group, and waits until a node of that group owns it. */

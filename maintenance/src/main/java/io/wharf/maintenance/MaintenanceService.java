@@ -17,10 +17,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,6 +128,9 @@ public final class MaintenanceService implements AutoCloseable {
 
     private void exchangeFailures() {
         failures.expireFailures();
+        if (listLiveDatabases().stream().anyMatch(database -> commitService.isOverHeapLimit(database.id()))) {
+            failures.recordHeapFailure();
+        }
         try {
             setFailingNodes(FailingNodes.exchangeState(
                     commitService.getEnvironment().store(), commitService.getNode(), failures.isFailing()));
@@ -161,6 +166,13 @@ public final class MaintenanceService implements AutoCloseable {
             assignedRevision = topology.revision();
             assignedDatabases = listAssignedDatabases(
                     failingNodes.excludeNodes(topology), commitService.getNode().address(), nodeChooser);
+            // A failing node has assignments only if all nodes are failing.
+            commitService.setMaintainedDatabases(
+                    failingNodes
+                                    .incarnations()
+                                    .containsKey(commitService.getNode().getNodeId())
+                            ? assignedDatabases.stream().map(DatabaseRecord::id).collect(Collectors.toUnmodifiableSet())
+                            : Set.of());
         }
         return assignedDatabases;
     }

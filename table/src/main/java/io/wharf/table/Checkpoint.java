@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,12 @@ public final class Checkpoint {
 
     /** Downloads the chunks of {@code root}. An absent chunk is error 72000. */
     public static DatabaseState readState(TableStorage storage, String databasePrefix, StateCheckpoint root) {
+        return readState(storage, databasePrefix, root, _ -> {});
+    }
+
+    /** The thread-safe {@code sizeListener} gets the resident bytes of each segment, and 0 before each download. It may throw. */
+    public static DatabaseState readState(
+            TableStorage storage, String databasePrefix, StateCheckpoint root, LongConsumer sizeListener) {
         FormatVersions.checkVersion("checkpoint", root.getFormatVersion(), FormatVersions.CHECKPOINT);
         DatabaseState state = DatabaseState.createEmpty(storage, databasePrefix).withVersion(root.getVersion());
         PersistentCatalog catalog = PersistentCatalog.EMPTY;
@@ -123,7 +130,7 @@ public final class Checkpoint {
                     DefinitionMigration.migrateRelation(relation.getDefinition(), root.getFormatVersion()));
             catalog = catalog.addRelation(definition, relation.getDefinitionVersion());
             if (definition instanceof TableDefinition table) {
-                tableReads.add(() -> readTable(storage, table, relation));
+                tableReads.add(() -> readTable(storage, table, relation, sizeListener));
             }
         }
         for (List<Supplier<TableState>> group : Lists.partition(tableReads, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
@@ -159,17 +166,22 @@ public final class Checkpoint {
     }
 
     private static TableState readTable(
-            TableStorage storage, TableDefinition definition, StateCheckpoint.Relation relation) {
+            TableStorage storage,
+            TableDefinition definition,
+            StateCheckpoint.Relation relation,
+            LongConsumer sizeListener) {
         TableCounters counters = relation.getCounters();
         TableState table = TableState.createEmpty(definition)
                 .withCounters(TableState.decodeCounters(counters), counters.getChangeCount());
         List<List<TableSegment>> chunks = storage.getTransferWorkers()
-                .mapInParallel(relation.getChunksList(), object -> downloadChunk(storage, table, object));
+                .mapInParallel(relation.getChunksList(), object -> downloadChunk(storage, table, object, sizeListener));
         return table.withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
                 table, chunks.stream().flatMap(List::stream).toList())));
     }
 
-    private static List<TableSegment> downloadChunk(TableStorage storage, TableState table, ObjectReference object) {
+    private static List<TableSegment> downloadChunk(
+            TableStorage storage, TableState table, ObjectReference object, LongConsumer sizeListener) {
+        sizeListener.accept(0);
         CheckpointChunk chunk;
         try {
             chunk = CheckpointChunk.parseFrom(storage.getTransfers().downloadBytes(object));
@@ -179,7 +191,11 @@ public final class Checkpoint {
         }
         FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
         return chunk.getSegmentsList().stream()
-                .map(stored -> decodeSegment(storage, table, stored))
+                .map(stored -> {
+                    TableSegment segment = decodeSegment(storage, table, stored);
+                    sizeListener.accept(segment.getMemoryBytes() + segment.getBitmapBytes());
+                    return segment;
+                })
                 .toList();
     }
 

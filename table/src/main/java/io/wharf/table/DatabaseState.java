@@ -27,12 +27,19 @@ public final class DatabaseState implements DatabaseSnapshot {
     private final PersistentCatalog catalog;
     private final PMap<Long, TableState> tables;
     private final long tailBytes;
+    private final long bitmapBytes;
 
-    private DatabaseState(UploadScope scope, PersistentCatalog catalog, PMap<Long, TableState> tables, long tailBytes) {
+    private DatabaseState(
+            UploadScope scope,
+            PersistentCatalog catalog,
+            PMap<Long, TableState> tables,
+            long tailBytes,
+            long bitmapBytes) {
         this.scope = scope;
         this.catalog = catalog;
         this.tables = tables;
         this.tailBytes = tailBytes;
+        this.bitmapBytes = bitmapBytes;
     }
 
     /**
@@ -45,6 +52,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                 new UploadScope(storage, databasePrefix, 0),
                 PersistentCatalog.EMPTY.createSchema(DEFAULT_SCHEMA_NAME),
                 HashTreePMap.empty(),
+                0,
                 0);
     }
 
@@ -68,6 +76,16 @@ public final class DatabaseState implements DatabaseSnapshot {
         return tailBytes;
     }
 
+    /** Returns {@link #getTailBytes} plus the size of the deletion masks and row id sets. */
+    public long getResidentBytes() {
+        return tailBytes + bitmapBytes;
+    }
+
+    private long getBitmapBytes(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getTree().getBitmapBytes();
+    }
+
     /** Returns the size of the unflushed rows on this node, where the columns that nothing reads stay encoded. */
     public long measureTailHeapBytes() {
         return tables.values().stream()
@@ -78,7 +96,11 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     public DatabaseState withVersion(long version) {
         return new DatabaseState(
-                new UploadScope(scope.storage(), scope.databasePrefix(), version), catalog, tables, tailBytes);
+                new UploadScope(scope.storage(), scope.databasePrefix(), version),
+                catalog,
+                tables,
+                tailBytes,
+                bitmapBytes);
     }
 
     /** Decides, without I/O, whether {@code changes} may be applied. They come from an ancestor of this state. */
@@ -204,7 +226,7 @@ public final class DatabaseState implements DatabaseSnapshot {
     }
 
     DatabaseState withCatalog(PersistentCatalog newCatalog) {
-        return new DatabaseState(scope, newCatalog, tables, tailBytes);
+        return new DatabaseState(scope, newCatalog, tables, tailBytes, bitmapBytes);
     }
 
     DatabaseState withTable(TableState table) {
@@ -213,7 +235,8 @@ public final class DatabaseState implements DatabaseSnapshot {
                 scope,
                 catalog,
                 tables.plus(tableId, table),
-                tailBytes - getTailBytes(tableId) + table.getTree().getMemoryBytes());
+                tailBytes - getTailBytes(tableId) + table.getTree().getMemoryBytes(),
+                bitmapBytes - getBitmapBytes(tableId) + table.getTree().getBitmapBytes());
     }
 
     /** Applies {@code changes} without looking at rows, or throws the error that PostgreSQL reports for them. */
@@ -237,7 +260,12 @@ public final class DatabaseState implements DatabaseSnapshot {
             case SchemaChange.TruncateTable(long tableId) ->
                 withTable(getTableState(tableId).withTree(SegmentTree.EMPTY).countChange());
             case SchemaChange.DropRelation(long relationId) ->
-                new DatabaseState(scope, catalog, tables.minus(relationId), tailBytes - getTailBytes(relationId));
+                new DatabaseState(
+                        scope,
+                        catalog,
+                        tables.minus(relationId),
+                        tailBytes - getTailBytes(relationId),
+                        bitmapBytes - getBitmapBytes(relationId));
             default -> this;
         };
     }

@@ -14,10 +14,20 @@ final class PagedMask implements DeletionMask {
 
     private final long[][] pages;
     private final int deletedCount;
+    private final long heapBytes;
 
     private PagedMask(long[][] pages, int deletedCount) {
         this.pages = pages;
         this.deletedCount = deletedCount;
+        long wordCount = pages.length;
+        for (long[] page : pages) {
+            wordCount += page == ZERO_PAGE ? 0 : WORDS_PER_PAGE;
+        }
+        this.heapBytes = wordCount * Long.BYTES;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     static PagedMask createFromPositions(RowIdSet positions) {

@@ -46,6 +46,14 @@ final class SegmentTree {
         return getMemoryBytes(root);
     }
 
+    long getBitmapBytes() {
+        return getBitmapBytes(root);
+    }
+
+    private static long getBitmapBytes(@Nullable Node node) {
+        return node == null ? 0 : node.bitmapBytes;
+    }
+
     TableSegment getSegmentAt(int index) {
         Node node = Objects.requireNonNull(root);
         int remainingIndex = Objects.checkIndex(index, size());
@@ -335,6 +343,7 @@ final class SegmentTree {
         final @Nullable Node right;
         final int size;
         final long memoryBytes;
+        final long bitmapBytes;
         final long rowCount;
         final KeyRange keyRange;
         /** Null if the subtree is small or has rows in memory. */
@@ -355,8 +364,8 @@ final class SegmentTree {
             this.left = left;
             this.right = right;
             size = getSize(left) + 1 + getSize(right);
-            long ownBytes = segment.getRows() instanceof MemoryChunk chunk ? chunk.getSizeBytes() : 0;
-            memoryBytes = getMemoryBytes(left) + ownBytes + getMemoryBytes(right);
+            memoryBytes = getMemoryBytes(left) + segment.getMemoryBytes() + getMemoryBytes(right);
+            bitmapBytes = getBitmapBytes(left) + segment.getBitmapBytes() + getBitmapBytes(right);
             rowCount = getRowCount(left) + segment.getRowCount() + getRowCount(right);
             statistics = knownStatistics == null && size >= SubtreeStatistics.MIN_FILE_COUNT && memoryBytes == 0
                     ? new SubtreeStatistics()

@@ -63,6 +63,16 @@ final class TableSegment {
         return rows.getRowIds().size();
     }
 
+    /** Returns the size of the rows if they are in memory, or 0. */
+    long getMemoryBytes() {
+        return rows instanceof MemoryChunk chunk ? chunk.getSizeBytes() : 0;
+    }
+
+    /** Returns the size of the deletion mask, and of the row ids if deletions have left gaps in them. */
+    long getBitmapBytes() {
+        return mask.getHeapBytes() + rows.getRowIds().getHeapBytes();
+    }
+
     int getLiveRowCount() {
         return getRowCount() - mask.getDeletedCount();
     }

@@ -31,13 +31,18 @@ class FollowerHeapTest extends InProcessCluster {
         for (long firstId = 0; firstId < 40_000; firstId += 4000) {
             writer.putRange(firstId, 4000, 1);
         }
-        setMaxTailBytes(MAX_TAIL_BYTES);
+        setHeapLimits(MAX_TAIL_BYTES, 3 * MAX_TAIL_BYTES);
         follower = startNode("dashboards-0");
-        table = follower.openCounters(DATABASE);
+        table = new CounterTable(
+                follower.service.openDatabase(DATABASE),
+                follower.service.getEnvironment().tableStorage());
     }
 
     @Test
     void followerHasTheRowsFlushed() {
+        setHeapLimits(MAX_TAIL_BYTES, MANUAL_FAILOVER.maxResidentBytes());
+        follower = startNode("dev-0");
+        table = follower.openCounters(DATABASE);
         try (MaintenanceService _ = MaintenanceService.start(owner.service);
                 MaintenanceService _ = MaintenanceService.start(follower.service)) {
             waitUntilAsserted(() -> assertThat(readTailBytes()).isLessThan(MAX_TAIL_BYTES));
@@ -46,7 +51,6 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the unflushed bytes on the follower")
     void followerBoundsItsRowsWhileNothingIsFlushed() {
         try {
             assertThat(readTailBytes())
@@ -59,7 +63,6 @@ class FollowerHeapTest extends InProcessCluster {
 
     /** A random half of the rows is deleted, so no encoding of the masks takes less than one bit for each row. */
     @Test
-    @KnownIssue(failurePattern = "the bytes of deletion masks on the follower")
     void followerBoundsItsDeletionMasks() {
         CounterTable writer = owner.createCounters("deletions");
         writer.putRange(0, 2_000_000, 1);
@@ -75,6 +78,61 @@ class FollowerHeapTest extends InProcessCluster {
         } catch (WharfException refusal) {
             assertThat(refusal.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
         }
+    }
+
+    @Test
+    void refusesOnlyTheLargeDatabaseAndResumesAfterItsFlush() {
+        CounterTable writer = owner.createCounters("growing");
+        CounterTable smallWriter = owner.createCounters("small");
+        writer.putRange(0, 10, 1);
+        CounterTable reader = follower.openCounters("growing");
+        try (PinnedSnapshot _ = reader.acquireSnapshot()) {
+            for (long firstId = 10; firstId < 60_010; firstId += 1000) {
+                writer.putRange(firstId, 1000, 1);
+            }
+            assertFailsWith(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    () -> reader.database.acquireSnapshot(0, true).close());
+            smallWriter.putRange(0, 100, 1);
+            assertThat(follower.openCounters("small").readCounters()).hasSize(100);
+            try (MaintenanceService _ = MaintenanceService.start(owner.service)) {
+                waitUntilAsserted(() -> assertThat(reader.readCounters()).hasSize(60_010));
+            }
+        }
+    }
+
+    @Test
+    void refusingFollowerTakesOver() {
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
+        evictNode(owner, follower);
+        waitUntilAsserted(() -> assertThat(table.readCounters()).hasSize(40_000));
+    }
+
+    @Test
+    void refusedDropLeavesTheDatabase() {
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> follower.service.dropDatabase(DATABASE));
+        assertThat(owner.service.dropDatabase(DATABASE)).isTrue();
+    }
+
+    @Test
+    void smallMaintenanceNodePassesItsWorkOn() {
+        setHeapLimits(MAX_TAIL_BYTES, MANUAL_FAILOVER.maxResidentBytes());
+        InProcessNode largeNode = startNode("ingest-0");
+        largeNode.service.setOwnerGroup(DATABASE, "ingest");
+        owner.stopNode();
+        follower.store.injectAlways(FaultyStore.Operation.WRITE, "/data/", FaultyStore.LOSE_REQUEST);
+        try (MaintenanceService _ = MaintenanceService.start(largeNode.service);
+                MaintenanceService _ = MaintenanceService.start(follower.service)) {
+            waitUntilAsserted(() -> assertThat(readTailBytes()).isLessThan(MAX_TAIL_BYTES));
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the unflushed bytes on the new owner")
+    void smallNodeBoundsItsRowsAfterTakeover() {
+        evictNode(owner, follower);
+        waitUntilAsserted(this::readTailBytes);
+        assertThat(readTailBytes()).as("the unflushed bytes on the new owner").isLessThan(3 * MAX_TAIL_BYTES);
     }
 
     /** Returns the id of the table. */

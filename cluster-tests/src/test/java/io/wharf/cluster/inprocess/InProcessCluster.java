@@ -77,6 +77,10 @@ abstract class InProcessCluster {
 
     /** Changes the options of the nodes that start later. */
     void setMaxTailBytes(long maxTailBytes) {
+        setHeapLimits(maxTailBytes, options.maxResidentBytes());
+    }
+
+    void setHeapLimits(long maxTailBytes, long maxResidentBytes) {
         options = new CommitOptions(
                 options.heartbeatInterval(),
                 options.failureTimeout(),
@@ -85,7 +89,8 @@ abstract class InProcessCluster {
                 options.resolutionTimeout(),
                 options.announcementTimeout(),
                 options.checkpointInterval(),
-                maxTailBytes);
+                maxTailBytes,
+                maxResidentBytes);
     }
 
     static void waitUntil(Callable<Boolean> condition) {

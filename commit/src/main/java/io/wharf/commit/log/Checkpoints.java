@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the checkpoints of one log. A checkpoint counts once the log's root names it. */
@@ -87,12 +88,12 @@ public final class Checkpoints {
                 .orElse(List.of());
     }
 
-    static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage) {
-        return loadHead(log, readManifest(log, root), tableStorage);
+    static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage, LongConsumer sizeListener) {
+        return loadHead(log, readManifest(log, root), tableStorage, sizeListener);
     }
 
     static Optional<LogHead> findCheckpoint(ManifestLog log, String key, TableStorage tableStorage) {
-        return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage));
+        return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage, _ -> {}));
     }
 
     /** Returns the time of the checkpoint's last entry, or empty if the checkpoint has been deleted or has no time. */
@@ -102,8 +103,10 @@ public final class Checkpoints {
                 .map(manifest -> new CommitTime(manifest.getCommitMicros(), 0, manifest.getUncertaintyAfterMicros()));
     }
 
-    private static LogHead loadHead(ManifestLog log, CheckpointManifest manifest, TableStorage tableStorage) {
-        DatabaseState state = Checkpoint.readState(tableStorage, log.getDatabasePrefix(), parseState(manifest));
+    private static LogHead loadHead(
+            ManifestLog log, CheckpointManifest manifest, TableStorage tableStorage, LongConsumer sizeListener) {
+        DatabaseState state =
+                Checkpoint.readState(tableStorage, log.getDatabasePrefix(), parseState(manifest), sizeListener);
         return new LogHead(
                 state.withVersion(manifest.getVersion()),
                 manifest.getEpoch(),

@@ -7,8 +7,10 @@ import io.wharf.table.DatabaseState;
 import io.wharf.table.TableStorage;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the newest known head of one log, and advances it from storage or from entries that are known to be durable. */
 public final class LogFollower {
@@ -19,17 +21,28 @@ public final class LogFollower {
     private static final long MAX_REPLAYED_BYTES = 64 << 20;
 
     private static final Duration LOCAL_OWNER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration REFUSAL_RETRY_INTERVAL = Duration.ofSeconds(2);
+
+    private record Refusal(WharfException error, long atNanos) {}
 
     private final ManifestLog log;
+    private final StateLimit limit;
     private final TableStorage tableStorage;
     private final ReentrantLock applyLock = new ReentrantLock();
     private final ReentrantLock headLock = new ReentrantLock();
     private final Condition headAdvanced = headLock.newCondition();
     private volatile LogHead head;
+    private volatile @Nullable Refusal refusal;
     private volatile long advancedAtNanos = System.nanoTime();
     private volatile long locallyOwnedEpoch;
 
     public LogFollower(ManifestLog log, TableStorage tableStorage) {
+        this(log, tableStorage, StateLimit.NONE);
+    }
+
+    /** A head that exceeds {@code limit} is not installed, and the call that read it throws 53000. */
+    public LogFollower(ManifestLog log, TableStorage tableStorage, StateLimit limit) {
+        this.limit = limit;
         this.log = log;
         this.tableStorage = tableStorage;
         this.head = new LogHead(
@@ -62,12 +75,18 @@ public final class LogFollower {
         try {
             if (!head.isDropped() && (newHead.getVersion() > head.getVersion() || newHead.isDropped())) {
                 head = newHead;
+                refusal = null;
                 advancedAtNanos = System.nanoTime();
                 headAdvanced.signalAll();
             }
         } finally {
             headLock.unlock();
         }
+    }
+
+    /** Returns whether the limit keeps the head from advancing. */
+    public boolean isOverLimit() {
+        return refusal != null && limit.isEnforced();
     }
 
     public boolean hasAdvancedWithin(Duration duration) {
@@ -99,7 +118,9 @@ public final class LogFollower {
             if (current.isDropped() || entry.getVersion() <= current.getVersion()) {
                 return;
             }
-            installHead(current.applyEntry(entry, log));
+            LogHead next = current.applyEntry(entry, log);
+            checkGrowth(current.state().getResidentBytes(), next.state().getResidentBytes());
+            installHead(next);
         } finally {
             applyLock.unlock();
         }
@@ -127,7 +148,38 @@ public final class LogFollower {
         }
     }
 
+    private void checkGrowth(long oldBytes, long newBytes) {
+        try {
+            limit.checkGrowth(oldBytes, newBytes);
+        } catch (WharfException e) {
+            refusal = new Refusal(e, System.nanoTime());
+            throw e;
+        }
+    }
+
+    /** Spares storage the downloads of a state that has just exceeded the limit. */
+    private void repeatRecentRefusal() {
+        Refusal last = refusal;
+        if (last != null && System.nanoTime() - last.atNanos < REFUSAL_RETRY_INTERVAL.toNanos() && limit.isEnforced()) {
+            throw last.error;
+        }
+    }
+
+    /** The old state stays in the heap meanwhile. It counts only up to three times the new one's size, so that a small state can replace any. */
+    private LogHead loadCheckpoint(LogRoot root) {
+        long oldBytes = head.state().getResidentBytes();
+        AtomicLong loadedBytes = new AtomicLong();
+        return Checkpoints.readCheckpoint(log, root, tableStorage, addedBytes -> {
+            repeatRecentRefusal();
+            long newBytes = loadedBytes.addAndGet(addedBytes);
+            long earlierBytes = newBytes - addedBytes;
+            checkGrowth(
+                    earlierBytes + Math.min(3 * earlierBytes, oldBytes), newBytes + Math.min(3 * newBytes, oldBytes));
+        });
+    }
+
     private void readUpTo(long targetVersion) {
+        repeatRecentRefusal();
         int count = 1;
         for (LogHead current = head; current.getVersion() < targetVersion && !current.isDropped(); current = head) {
             count = (int) Math.min(count, targetVersion - current.getVersion());
@@ -138,10 +190,11 @@ public final class LogFollower {
                     installHead(new LogHead(
                             current.state(), LogHead.DROPPED_EPOCH, 0, current.revokedUploads(), 0, 0, List.of(), 0));
                 } else if (needsCheckpoint(current.getVersion(), root, entries)) {
-                    installHead(Checkpoints.readCheckpoint(log, root, tableStorage));
+                    installHead(loadCheckpoint(root));
                 } else {
                     entries.forEach(this::applyStoredEntry);
                     if (entries.size() < count) {
+                        refusal = null;
                         return;
                     }
                     count = Math.min(2 * count, MAX_CONCURRENT_READS);
@@ -157,14 +210,14 @@ public final class LogFollower {
     }
 
     /** The size of the log up to the checkpoint is estimated from {@code nextEntries}. */
-    private static boolean needsCheckpoint(long version, LogRoot root, List<StoredEntry> nextEntries) {
+    private boolean needsCheckpoint(long version, LogRoot root, List<StoredEntry> nextEntries) {
         long versionCount = root.checkpointVersion() - version;
         double meanEntryBytes = nextEntries.stream()
                 .mapToInt(entry -> entry.content().size())
                 .average()
                 .orElse(0);
         return root.floorVersion() > version
-                || versionCount > (version == 0 ? 0 : MAX_REPLAYED_VERSIONS)
+                || versionCount > (version == 0 || refusal != null ? 0 : MAX_REPLAYED_VERSIONS)
                 || versionCount * (long) meanEntryBytes > MAX_REPLAYED_BYTES;
     }
 

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param announcementTimeout how long a writer waits for other nodes to prefetch each 128 MiB of its files
  * @param checkpointInterval the longest time that a version stays without a checkpoint
  * @param maxTailBytes the unflushed bytes of one database above which its heaviest writing group gets 53000
+ * @param maxResidentBytes the unflushed rows and deletion masks of all databases, above which the node refuses followed ones
  */
 public record CommitOptions(
         Duration heartbeatInterval,
@@ -23,7 +24,8 @@ public record CommitOptions(
         Duration resolutionTimeout,
         Duration announcementTimeout,
         Duration checkpointInterval,
-        long maxTailBytes) {
+        long maxTailBytes,
+        long maxResidentBytes) {
     public static final CommitOptions DEFAULT = new CommitOptions(
             Duration.ofMillis(500),
             Duration.ofSeconds(3),
@@ -33,6 +35,28 @@ public record CommitOptions(
             Duration.ofSeconds(3),
             Duration.ofSeconds(30),
             Math.clamp(Runtime.getRuntime().maxMemory() / 12, 128L << 20, 768L << 20));
+
+    /** Sets {@code maxResidentBytes} to 40% of the heap. */
+    public CommitOptions(
+            Duration heartbeatInterval,
+            Duration failureTimeout,
+            Duration stabilityPeriod,
+            Duration responseTimeout,
+            Duration resolutionTimeout,
+            Duration announcementTimeout,
+            Duration checkpointInterval,
+            long maxTailBytes) {
+        this(
+                heartbeatInterval,
+                failureTimeout,
+                stabilityPeriod,
+                responseTimeout,
+                resolutionTimeout,
+                announcementTimeout,
+                checkpointInterval,
+                maxTailBytes,
+                Runtime.getRuntime().maxMemory() / 5 * 2);
+    }
 
     /** Returns how long a manifest put may take before the owner refuses writes and stops renewing its leases. */
     public Duration getStallTimeout() {

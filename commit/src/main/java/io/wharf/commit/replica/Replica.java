@@ -9,6 +9,7 @@ import io.wharf.catalog.NodePins;
 import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.StateLimit;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.SharedRefresh;
@@ -79,9 +80,15 @@ public final class Replica {
     private final Multiset<Long> pastVersions = ConcurrentHashMultiset.create();
 
     /** The replica loads on first use, after {@code pinPublisher} has made its standing pin durable. */
-    Replica(String databaseId, CommitEnvironment environment, Executor executor, Runnable pinPublisher) {
+    Replica(
+            String databaseId,
+            CommitEnvironment environment,
+            Executor executor,
+            Runnable pinPublisher,
+            StateLimit limit) {
         this.databaseId = databaseId;
-        this.follower = new LogFollower(new ManifestLog(environment.store(), databaseId), environment.tableStorage());
+        this.follower =
+                new LogFollower(new ManifestLog(environment.store(), databaseId), environment.tableStorage(), limit);
         this.pinPublisher = pinPublisher;
         this.ticker = environment.ticker();
         this.confirmation = new SharedRefresh(this::readHead, executor, ticker);
@@ -202,8 +209,11 @@ public final class Replica {
         return loaded;
     }
 
+    /** A refused statement is no use, so a replica that is over the limit becomes idle and is forgotten. */
     void recordUse() {
-        usedAtNanos = ticker.read();
+        if (!follower.isOverLimit()) {
+            usedAtNanos = ticker.read();
+        }
     }
 
     /** Returns whether no snapshot is open and nothing has used the replica for {@code duration}. */
@@ -258,7 +268,7 @@ public final class Replica {
 
     /** Queues a pushed entry without blocking. When the queue is full, the entry is dropped and later read from storage. */
     void receiveEntry(ByteString content) {
-        if (!loaded || queuedPushBytes.get() > MAX_QUEUED_PUSH_BYTES) {
+        if (!loaded || follower.isOverLimit() || queuedPushBytes.get() > MAX_QUEUED_PUSH_BYTES) {
             return;
         }
         queuedPushBytes.addAndGet(content.size());

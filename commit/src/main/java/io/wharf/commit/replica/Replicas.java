@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -41,6 +42,7 @@ public final class Replicas {
     private final Executor executor;
     private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
     private final SharedRefresh pinPublication;
+    private volatile Set<String> maintainedDatabaseIds = Set.of();
 
     // Confined to pinPublication.
     private long pinSequence = ThreadLocalRandom.current().nextLong();
@@ -63,10 +65,35 @@ public final class Replicas {
             return recent;
         }
         return replicas.compute(databaseId, (id, existing) -> {
-            Replica replica = existing == null ? new Replica(id, environment, executor, this::publishPins) : existing;
+            Replica replica = existing == null ? createReplica(id) : existing;
             replica.recordUse();
             return replica;
         });
+    }
+
+    private Replica createReplica(String databaseId) {
+        return new Replica(
+                databaseId,
+                environment,
+                executor,
+                this::publishPins,
+                new ReplicaHeapLimit(
+                        databaseId,
+                        replicas.values(),
+                        environment.options().maxResidentBytes(),
+                        () -> isExemptFromLimit(databaseId)));
+    }
+
+    /** Refusing a database that this node owns, or alone can flush, would stop its writes on all nodes. A dropped one needs its fence. */
+    private boolean isExemptFromLimit(String databaseId) {
+        DatabaseRecord database = membership.getTopology().databases().get(databaseId);
+        return isOwned(databaseId)
+                || maintainedDatabaseIds.contains(databaseId)
+                || (database != null && database.dropped());
+    }
+
+    public void setMaintainedDatabases(Set<String> databaseIds) {
+        maintainedDatabaseIds = databaseIds;
     }
 
     /** Makes the current pins durable, or throws 57P03. */
@@ -83,8 +110,12 @@ public final class Replicas {
 
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
     public void refreshPins() {
+        Duration idleTimeout = replicas.values().stream()
+                        .anyMatch(replica -> replica.getFollower().isOverLimit())
+                ? IDLE_TIMEOUT_OVER_BUDGET
+                : IDLE_TIMEOUT;
         for (String databaseId : replicas.keySet()) {
-            replicas.computeIfPresent(databaseId, (_, replica) -> isUnused(replica, IDLE_TIMEOUT) ? null : replica);
+            replicas.computeIfPresent(databaseId, (_, replica) -> isUnused(replica, idleTimeout) ? null : replica);
         }
         evictOverBudget();
         pinPublication.requestRefresh(
@@ -100,7 +131,7 @@ public final class Replicas {
         record Candidate(Replica replica, Duration idleDuration, long heapBytes) {}
         long budgetBytes = environment.options().maxTailBytes();
         List<Replica> followed = replicas.values().stream()
-                .filter(replica -> replica.isLoaded() && !isOwned(replica))
+                .filter(replica -> replica.isLoaded() && !isOwned(replica.getDatabaseId()))
                 .toList();
         // The decoded size costs nothing to compute, whereas the heap size needs a visit of each encoded batch.
         if (followed.stream()
@@ -131,8 +162,8 @@ public final class Replicas {
         }
     }
 
-    private boolean isOwned(Replica replica) {
-        DatabaseRecord database = membership.getTopology().databases().get(replica.getDatabaseId());
+    private boolean isOwned(String databaseId) {
+        DatabaseRecord database = membership.getTopology().databases().get(databaseId);
         return database != null && database.lease().isHeldBy(membership.getNode());
     }
 
@@ -141,7 +172,7 @@ public final class Replicas {
         if (database == null || database.dropped()) {
             return replica.isIdle(Duration.ZERO);
         }
-        return !isOwned(replica) && replica.isIdle(idleTimeout);
+        return !isOwned(replica.getDatabaseId()) && replica.isIdle(idleTimeout);
     }
 
     private void writePins() {

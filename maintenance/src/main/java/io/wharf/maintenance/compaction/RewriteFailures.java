@@ -25,6 +25,8 @@ public final class RewriteFailures {
     // Guarded by this.
     private int diskFailureCount;
     private long diskFailureNanos;
+    private boolean hasHeapFailure;
+    private long heapFailureNanos;
     private int commitFailureCount;
     private long firstCommitFailureNanos;
     private long lastCommitFailureNanos;
@@ -40,6 +42,7 @@ public final class RewriteFailures {
 
     public synchronized boolean isFailing() {
         return hasDiskFailure()
+                || hasHeapFailure
                 || (commitFailureCount > 1
                         && lastCommitFailureNanos - firstCommitFailureNanos > UNREACHABLE_OWNER_TIMEOUT.toNanos());
     }
@@ -48,6 +51,7 @@ public final class RewriteFailures {
     public void expireFailures() {
         boolean isDiskUsable = !hasDiskFailure() || tableStorage.canCreateObjects();
         synchronized (this) {
+            hasHeapFailure &= ticker.read() - heapFailureNanos <= FAILURE_EXPIRY.toNanos();
             if (isDiskUsable && ticker.read() - diskFailureNanos > FAILURE_EXPIRY.toNanos()) {
                 diskFailureCount = 0;
             }
@@ -60,6 +64,12 @@ public final class RewriteFailures {
     /** Call after a successful commit, and while storage is unavailable, which no other node could remedy. */
     public synchronized void clearCommitFailures() {
         commitFailureCount = 0;
+    }
+
+    /** Call when a database of this node does not fit in its heap. */
+    public synchronized void recordHeapFailure() {
+        hasHeapFailure = true;
+        heapFailureNanos = ticker.read();
     }
 
     synchronized void recordFailure(RuntimeException failure) {

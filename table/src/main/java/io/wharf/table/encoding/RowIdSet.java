@@ -46,6 +46,10 @@ public final class RowIdSet {
         return size;
     }
 
+    public long getHeapBytes() {
+        return (long) words.length * (2 * Long.BYTES + Integer.BYTES);
+    }
+
     public boolean isEmpty() {
         return size == 0;
     }

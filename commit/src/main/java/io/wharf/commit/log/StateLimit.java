@@ -1,0 +1,19 @@
+package io.wharf.commit.log;
+
+/** Bounds the heap that the state of one {@link LogFollower} takes. Thread-safe. */
+public interface StateLimit {
+    StateLimit NONE = new StateLimit() {
+        @Override
+        public boolean isEnforced() {
+            return false;
+        }
+
+        @Override
+        public void checkGrowth(long oldBytes, long newBytes) {}
+    };
+
+    boolean isEnforced();
+
+    /** Throws 53000 if the state may not grow from {@code oldBytes} to {@code newBytes}. */
+    void checkGrowth(long oldBytes, long newBytes);
+}
