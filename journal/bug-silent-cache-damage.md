@@ -41,4 +41,4 @@ A client that abandons a long result can have received rows from a file that was
 
 A DuckDB scan that ends early or skips row groups now reads its columns whole. Key indexes and columns take a sixteenth more disk space.
 
-**Test.** `SilentCacheDamageTest`. `SpillDamageTest` is expected to fail.
+**Test.** `SilentCacheDamageTest`, `StreamedScanDamageTest`. `SpillDamageTest` is expected to fail.

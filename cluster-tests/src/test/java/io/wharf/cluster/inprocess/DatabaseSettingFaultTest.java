@@ -2,18 +2,11 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
-import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.engine.Engine;
-import io.wharf.engine.EngineOptions;
-import io.wharf.engine.api.SessionClient;
-import io.wharf.engine.api.SqlSession;
-import io.wharf.executor.QueryExecutor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +22,7 @@ class DatabaseSettingFaultTest extends InProcessCluster {
     private static final String SET_RETENTIONS =
             "ALTER DATABASE a SET history_retention = '1 day'; ALTER DATABASE b SET history_retention = '1 day'";
 
-    private final Map<InProcessNode, Engine> engines = new ConcurrentHashMap<>();
+    private final Map<InProcessNode, InProcessEngine> engines = new ConcurrentHashMap<>();
     private InProcessNode node;
     private InProcessNode otherNode;
     private List<CounterTable> tables;
@@ -46,7 +39,7 @@ class DatabaseSettingFaultTest extends InProcessCluster {
 
     @AfterEach
     void closeEngines() {
-        engines.values().forEach(Engine::close);
+        engines.values().forEach(InProcessEngine::close);
     }
 
     @Test
@@ -144,27 +137,8 @@ class DatabaseSettingFaultTest extends InProcessCluster {
         assertFailsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> executeString(node, sql));
     }
 
-    private static Engine createEngine(InProcessNode target) {
-        return new Engine(
-                new Catalog(target.store),
-                target.service,
-                Reflection.newProxy(QueryExecutor.class, (_, _, _) -> null),
-                (_, _) -> Optional.empty(),
-                EngineOptions.createDefault(
-                        target.nodeId, target.service.getNode().getGroupName()));
-    }
-
-    /** Logs in, which reads the policy, and executes {@code sql}. */
     private void executeString(InProcessNode target, String sql) {
-        Engine engine = engines.computeIfAbsent(target, DatabaseSettingFaultTest::createEngine);
-        assertThat(engine.findVerifier("admin")).isPresent();
-        try (SqlSession session = engine.openSession(
-                "admin", "a", 1, Map.of(), Reflection.newProxy(SessionClient.class, (_, _, _) -> null))) {
-            for (SqlSession.ParsedStatement statement : session.parseStatements(sql)) {
-                var _ = session.executeStatement(session.prepareStatement(statement, List.of()), List.of(), false);
-            }
-            session.finishImplicitTransaction();
-        }
+        engines.computeIfAbsent(target, InProcessEngine::new).executeString("a", sql);
     }
 
     private List<Long> readRetentionDays() {
