@@ -1,6 +1,6 @@
 # A follower held as many unflushed rows as the owners allowed
 
-**Found by** a model's review of the design. With failing flushes, a follower with a heap of 512 MB exited at 330 MB of unflushed rows.
+**Found by** a model's review of the design. With failing flushes, a follower with a heap of 1 GiB exited at 760 MB of unflushed rows.
 
 **Symptoms.** A node kept ten times its limit of unflushed rows for a database in use, whose owner had a larger limit.
 
@@ -14,7 +14,7 @@ heap, and answers their statements with 53000. The limit also ends the load of a
 **Failed attempts.** Exempting every database that a node maintains: when larger nodes could not flush, the work reached the small one, which exited. It now passes
 the work on. A limit of half of the heap left no room for the next attempt to load.
 
-**Cost.** A small follower can cause smaller flushes. It refuses a state that took over 40% of its heap, and that might have fitted.
+**Cost.** A small follower can cause smaller flushes. That follower now refuses the database from 430 MB, and resumed 10 s after flushes did.
 
 **Still open.** A node loads a database of any size if it takes it over after a failure, or if no other node can flush it. A refusal would stop the database's writes everywhere.
 
