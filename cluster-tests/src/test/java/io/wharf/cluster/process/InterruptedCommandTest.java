@@ -43,6 +43,42 @@ class InterruptedCommandTest {
     }
 
     @Test
+    void stopEndsTheNodesOfAnInterruptedStart(@TempDir Path directory) throws Exception {
+        Path pauseFile = directory.resolve("jvm.paused");
+        try (TestCluster cluster = TestCluster.start(directory, "ingest");
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            cluster.runWharf("cluster", "stop");
+            // The JVMs wait before they lock their directories.
+            Path configurationFile = cluster.getDirectory().resolve("wharf.toml");
+            Files.writeString(
+                    configurationFile,
+                    Files.readString(configurationFile)
+                            .replace(
+                                    "java_options = [",
+                                    "java_options = ['-XX:+UnlockDiagnosticVMOptions', '-XX:+PauseAtStartup', '-XX:PauseAtStartupFile=%s',"
+                                            .formatted(pauseFile)));
+            Future<?> start = executor.submit(() -> cluster.runWharf("cluster", "start"));
+            int nodeCount = cluster.readLayout().nodes().size();
+            await().atMost(Duration.ofMinutes(2))
+                    .during(Duration.ofSeconds(2))
+                    .until(() -> findProcesses(pauseFile).size() == nodeCount);
+            findProcesses(pauseFile).getFirst().parent().orElseThrow().destroyForcibly();
+            assertThatThrownBy(start::get).isInstanceOf(ExecutionException.class);
+
+            cluster.runWharf("cluster", "stop");
+            assertThat(findProcesses(pauseFile)).isEmpty();
+        } finally {
+            findProcesses(pauseFile).forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    private static List<ProcessHandle> findProcesses(Path argument) {
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.info().commandLine().orElse("").contains(argument.toString()))
+                .toList();
+    }
+
+    @Test
     void aStorageNodeWhosePortIsTakenIsNotAdded(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             ClusterLayout layout = cluster.readLayout();

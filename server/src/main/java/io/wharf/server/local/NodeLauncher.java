@@ -138,7 +138,9 @@ final class NodeLauncher {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         directory.getLogFile(node).toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        return builder.start();
+        Process process = builder.start();
+        directory.getNodeDirectory(node).recordSpawnedProcess(process);
+        return process;
     }
 
     private List<String> listJavaArguments(LocalNode node, Path temporaryDirectory) throws IOException {
@@ -172,7 +174,7 @@ final class NodeLauncher {
         List<String> arguments = new ArrayList<>(List.of(
                 node.role(),
                 "--config=" + directory.getConfigurationFile(),
-                "--dir=" + directory.getNodeDirectory(node).path(),
+                directory.getNodeDirectory(node).formatOption(),
                 "--http-port=" + node.httpPort()));
         if (!node.isCompute()) {
             arguments.add("--index=" + (node.isWitness() ? 0 : node.parseIndex()));

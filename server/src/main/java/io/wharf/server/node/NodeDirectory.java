@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import com.google.common.primitives.Longs;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.PrivateFiles;
 import java.io.IOException;
@@ -34,8 +35,37 @@ public record NodeDirectory(Path path) {
         return channel;
     }
 
-    /** Returns the process that holds the directory. Must not be called by that process. */
+    /** Returns the command-line option that gives a node this directory. */
+    public String formatOption() {
+        return "--dir=" + path;
+    }
+
+    /** Makes {@link #findProcess} return {@code process}, which has {@link #formatOption}, before it has locked the directory. */
+    public void recordSpawnedProcess(Process process) {
+        try {
+            Files.writeString(getSpawnFile(), Long.toString(process.pid()));
+        } catch (IOException _) {
+            // A full disk must not fail the start of the other nodes.
+        }
+    }
+
+    /** Returns the process that holds the directory, or is about to. Must not be called by that process. */
     public Optional<ProcessHandle> findProcess() throws IOException {
+        Optional<ProcessHandle> holder = findLockHolder();
+        if (holder.isPresent() || !Files.exists(getSpawnFile())) {
+            return holder;
+        }
+        // The process id may have been reused.
+        return Optional.ofNullable(Longs.tryParse(Files.readString(getSpawnFile(), StandardCharsets.ISO_8859_1)))
+                .flatMap(ProcessHandle::of)
+                .filter(process -> process.info().commandLine().orElse("").contains(formatOption() + " "));
+    }
+
+    private Path getSpawnFile() {
+        return path.resolve("spawned.pid");
+    }
+
+    private Optional<ProcessHandle> findLockHolder() throws IOException {
         if (!Files.exists(getLockFile())) {
             return Optional.empty();
         }
