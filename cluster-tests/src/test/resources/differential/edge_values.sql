@@ -65,3 +65,10 @@ SELECT is_active AND true, is_active, count(*) FROM labels GROUP BY CUBE (1, 2);
 -- Subqueries of RETURNING see the action of MERGE.
 MERGE INTO labels USING (VALUES (1), (2), (3)) v(i) ON id = i WHEN MATCHED AND is_active THEN DELETE WHEN MATCHED THEN UPDATE SET label = 'z' WHEN NOT MATCHED THEN INSERT VALUES (i) RETURNING i, (SELECT merge_action()), (WITH actions(name, code) AS (VALUES ('INSERT', 1), ('UPDATE', 2)) SELECT code FROM actions WHERE name = (SELECT merge_action())), CASE WHEN i > 1 THEN EXISTS (SELECT WHERE merge_action() = 'UPDATE') END;
 UPDATE labels SET label = 'x' RETURNING (SELECT merge_action());
+
+-- Calls over one window share its volatile keys. Equal volatile calls are separate, except in ORDER BY.
+SELECT count(*) FROM (SELECT first_value(i) OVER w AS a, first_value(-i) OVER w AS b FROM generate_series(1, 200) i WINDOW w AS (PARTITION BY i % 5, random() < 0.5 ORDER BY random())) s WHERE a <> -b;
+SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY random()), ntile(2) OVER (ORDER BY random()) FROM generate_series(1, 200)) s WHERE (row_number <= 100) <> (ntile = 1);
+SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()), sum(random()) = sum(random()) FROM generate_series(1, 9);
+SELECT sum(random()) OVER () = sum(random()) OVER () FROM generate_series(1, 3);
+SELECT a = ARRAY(SELECT unnest(a) ORDER BY 1) FROM (SELECT ARRAY(SELECT DISTINCT sum(random()) FROM generate_series(1, 50) i GROUP BY i ORDER BY sum(random())) AS a) s;

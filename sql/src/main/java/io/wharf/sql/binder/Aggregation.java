@@ -46,20 +46,23 @@ final class Aggregation {
 
         Set<Symbol> getReferencedSymbols() {
             Set<Symbol> symbols = new HashSet<>();
-            Stream.of(
+            streamOperands().forEach(expression -> symbols.addAll(Expressions.getReferencedSymbols(expression)));
+            return symbols;
+        }
+
+        Stream<Expression> streamOperands() {
+            return Stream.of(
                             arguments.stream(),
                             Stream.ofNullable(filter),
                             orderBy.stream().map(SortExpression::expression))
-                    .flatMap(expressions -> expressions)
-                    .forEach(expression -> symbols.addAll(Expressions.getReferencedSymbols(expression)));
-            return symbols;
+                    .flatMap(expressions -> expressions);
         }
     }
 
     private final BindContext context;
     private final Namespace namespace;
     private final Set<Symbol> rowSymbols;
-    private final Map<Call, Symbol> calls = new LinkedHashMap<>();
+    private final CallSymbols<Call> calls = new CallSymbols<>();
     private final Map<Symbol, Call> orderedSetCalls = new HashMap<>();
     private final Map<Expression, Symbol> keys = new LinkedHashMap<>();
     private final List<Symbol> dependentKeys = new ArrayList<>();
@@ -75,13 +78,19 @@ final class Aggregation {
         if (definesAny(call.getReferencedSymbols())) {
             throw new WharfException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
         }
-        Symbol symbol = calls.computeIfAbsent(
-                call, _ -> context.createDerivedSymbol(call.function().resultType(), call.arguments()));
+        Symbol symbol = calls.addCall(
+                call,
+                call.streamOperands(),
+                () -> context.createDerivedSymbol(call.function().resultType(), call.arguments()));
         if (FunctionCatalog.isOrderedSetAggregate(call.function().name())
                 && call.arguments().size() > call.orderBy().size()) {
             orderedSetCalls.put(symbol, call);
         }
         return new Expression.Column(symbol);
+    }
+
+    void shareVolatileCalls() {
+        calls.shareVolatileCalls();
     }
 
     boolean hasCalls() {
@@ -93,7 +102,7 @@ final class Aggregation {
     }
 
     boolean definesAny(Set<Symbol> symbols) {
-        return !Collections.disjoint(symbols, calls.values());
+        return !Collections.disjoint(symbols, calls.getSymbols());
     }
 
     /** Adds the grouping keys to {@code projection}. Must precede {@link #rewriteOverGroups}. */

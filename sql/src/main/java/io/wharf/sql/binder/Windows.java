@@ -11,6 +11,7 @@ import io.wharf.sql.function.TypeResolution;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.WindowCall;
 import io.wharf.sql.plan.WindowCall.Bound;
@@ -20,10 +21,11 @@ import io.wharf.sql.plan.WindowCall.FrameUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the window function calls of one SELECT and builds its {@link Plan.Window}. */
@@ -44,7 +46,7 @@ final class Windows {
 
     private final BindContext context;
     private final Map<String, WindowSyntax> namedWindows = new HashMap<>();
-    private Map<Call, Symbol> calls = new LinkedHashMap<>();
+    private final CallSymbols<Call> calls = new CallSymbols<>();
 
     Windows(BindContext context, Map<String, WindowSyntax> definitions) {
         this.context = context;
@@ -103,7 +105,7 @@ final class Windows {
                         bindBound(frame.start(), frame.unit(), orderBy, binder),
                         bindBound(frame.end(), frame.unit(), orderBy, binder),
                         frame.exclusion());
-        return new Expression.Column(calls.computeIfAbsent(
+        return new Expression.Column(calls.addCall(
                 new Call(
                         function,
                         arguments,
@@ -111,7 +113,8 @@ final class Windows {
                         partitionBy,
                         RangeOffsets.widenSortKey(orderBy, boundFrame),
                         boundFrame),
-                _ -> context.createDerivedSymbol(function.resultType(), arguments)));
+                Stream.concat(arguments.stream(), Stream.ofNullable(filter)),
+                () -> context.createDerivedSymbol(function.resultType(), arguments)));
     }
 
     private Bound bindBound(
@@ -166,22 +169,22 @@ final class Windows {
         return RangeOffsets.normalizeOffset(coerced, keyType);
     }
 
+    void shareVolatileCalls() {
+        calls.shareVolatileCalls();
+    }
+
     boolean isReferencedBy(Expression expression) {
-        return !Collections.disjoint(Expressions.getReferencedSymbols(expression), calls.values());
+        return !Collections.disjoint(Expressions.getReferencedSymbols(expression), calls.getSymbols());
     }
 
     void mapExpressions(UnaryOperator<Expression> mapper) {
-        Map<Call, Symbol> mapped = new LinkedHashMap<>();
-        calls.forEach((call, symbol) -> mapped.put(
-                new Call(
-                        call.function(),
-                        call.arguments().stream().map(mapper).toList(),
-                        call.filter() == null ? null : mapper.apply(call.filter()),
-                        call.partitionBy().stream().map(mapper).toList(),
-                        SortExpression.mapAll(call.orderBy(), mapper),
-                        call.frame()),
-                symbol));
-        calls = mapped;
+        calls.mapCalls(call -> new Call(
+                call.function(),
+                call.arguments().stream().map(mapper).toList(),
+                call.filter() == null ? null : mapper.apply(call.filter()),
+                call.partitionBy().stream().map(mapper).toList(),
+                SortExpression.mapAll(call.orderBy(), mapper),
+                call.frame()));
     }
 
     Plan buildPlan(Plan input) {
@@ -189,14 +192,19 @@ final class Windows {
             return input;
         }
         Projection projection = Projection.extendInput(context, input);
+        // Volatile keys are shared too, since calls over equal windows must see one order.
+        Map<Expression, Symbol> keySymbols = new HashMap<>();
+        Function<Expression, Symbol> projectKey = key -> keySymbols.computeIfAbsent(key, projection::add);
         List<WindowCall> windowCalls = new ArrayList<>();
         calls.forEach((call, symbol) -> windowCalls.add(new WindowCall(
                 symbol,
                 call.function(),
                 projection.addAll(call.arguments()),
                 projection.addIfPresent(call.filter()),
-                projection.addAll(call.partitionBy()),
-                projection.addSortKeys(call.orderBy()),
+                call.partitionBy().stream().map(projectKey).toList(),
+                call.orderBy().stream()
+                        .map(key -> new SortKey(projectKey.apply(key.expression()), key.descending(), key.nullsFirst()))
+                        .toList(),
                 call.frame())));
         return new Plan.Window(projection.build(), windowCalls);
     }

@@ -1,0 +1,13 @@
+# Calls over one random window saw different orders
+
+**Found by** a model-run tester of SQL.
+
+**Symptoms.** With `WINDOW w AS (ORDER BY random())`, two `first_value` calls returned columns of different rows, and `ntile` contradicted `row_number`. Conversely, two calls of
+`array_agg(gen_random_uuid())` returned the same values.
+
+**Cause.** The binder evaluated a volatile key once for each call, and merged equal calls whatever their volatility.
+
+**Fix.** The windows of a `SELECT` share equal keys. Equal volatile calls stay separate, except that `ORDER BY` and `DISTINCT ON` refer to those of the select list. Other
+queries get the same plans. No other fix was tried.
+
+**Test.** `edge_values.sql` of `DifferentialTest`.
