@@ -255,6 +255,18 @@ class DistributedWriteTest extends EngineTestBase {
                 MERGE));
     }
 
+    @Test
+    void ignoresErrorOfRowThatTheJoinRemoves() {
+        String sql = "INSERT INTO target SELECT -t.id, coalesce(s.ratio, 0) FROM target t"
+                + " LEFT JOIN (SELECT id, v, 100 / v AS ratio FROM computed) s ON s.id = t.id AND s.v <> 0";
+        local.execute("BEGIN; " + sql);
+        String expected = local.queryValue(SUMMARY);
+        local.execute("ROLLBACK");
+        remote.execute(sql);
+        assertThat(group.remoteQueryCount).hasPositiveValue();
+        assertThat(remote.queryValue(SUMMARY)).isEqualTo(expected);
+    }
+
     private void compareWithOneNode(String description, String sql) {
         assertThat(remote.query("EXPLAIN " + sql).get(1)).contains("Distributed on 4 nodes", description);
         compareTransactions(List.of(sql));

@@ -286,7 +286,16 @@ public final class WriteStatement {
                         Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of()))
                 : Optional.empty();
         if (split.isPresent()) {
-            return runSplitWrite(command, write, split.get(), changed);
+            try {
+                return runSplitWrite(command, write, split.get(), changed);
+            } catch (WharfException e) {
+                // A stage can compute a value for a row that a later join removes, so only an undivided run reports a
+                // data exception.
+                if (!e.getSqlState().getCode().startsWith("22")) {
+                    throw e;
+                }
+                reservation.resetUsage();
+            }
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
             if (evaluated != null) {
