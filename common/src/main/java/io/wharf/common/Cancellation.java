@@ -1,9 +1,13 @@
 package io.wharf.common;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +74,47 @@ public final class Cancellation {
                 () -> result.completeExceptionally(Objects.requireNonNull(cancellation.reason)))) {
             return FutureResults.awaitResult(result);
         }
+    }
+
+    /**
+     * Returns the result of {@code work}, which blocks, unless the enclosing {@link #runWithCancellableWaits} is cancelled first.
+     * The work then continues on another thread, so others who wait for it are unaffected, and {@code release} gets its result.
+     */
+    public static <T> T callCancellably(Supplier<T> work, Consumer<T> release) {
+        if (!CURRENT.isBound()) {
+            return work.get();
+        }
+        checkWait();
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+        try {
+            return awaitCancellably(result);
+        } catch (WharfException failure) {
+            var _ = result.thenAccept(release);
+            throw failure;
+        }
+    }
+
+    /** Like {@link #callCancellably(Supplier, Consumer)}, for a result that holds no resource. */
+    public static <T> T callCancellably(Supplier<T> work) {
+        return callCancellably(work, _ -> {});
+    }
+
+    /** Acquires {@code permitCount} permits, unless the enclosing {@link #runWithCancellableWaits} is cancelled first. */
+    public static void acquireCancellably(Semaphore semaphore, int permitCount) {
+        if (!Uninterruptibles.tryAcquireUninterruptibly(semaphore, permitCount, Duration.ZERO)) {
+            var _ = callCancellably(
+                    () -> {
+                        semaphore.acquireUninterruptibly(permitCount);
+                        return permitCount;
+                    },
+                    semaphore::release);
+        }
+    }
+
+    /** Returns a task for another thread, whose waits the caller's enclosing {@link #runWithCancellableWaits} ends. */
+    public static <T> Supplier<T> propagateCancellation(Supplier<T> task) {
+        Cancellation cancellation = findCurrent();
+        return cancellation == null ? task : () -> cancellation.runWithCancellableWaits(task);
     }
 
     /** Runs {@code listener} at least once if the statement is, or becomes, cancelled. */

@@ -26,7 +26,7 @@ public final class MemoryLimiter {
     }
 
     public static <T> T runWithPermits(Semaphore semaphore, int permitCount, Supplier<T> task) {
-        semaphore.acquireUninterruptibly(permitCount);
+        Cancellation.acquireCancellably(semaphore, permitCount);
         try {
             return task.get();
         } finally {

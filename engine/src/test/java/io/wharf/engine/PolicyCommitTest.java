@@ -66,6 +66,21 @@ class PolicyCommitTest extends AccessTestBase {
     }
 
     @Test
+    void statementTimeoutEndsWaitForPendingPolicy() {
+        local.execute("SET statement_timeout = '300ms'");
+        cluster.afterPut = key -> {
+            if (key.equals(POLICY_KEY)) {
+                removeFaults();
+                CompletableFuture.runAsync(() -> local.expectError(expandNames("ALTER ROLE :first CREATEDB"), "57014"))
+                        .join();
+            }
+        };
+        remote.execute(expandNames(QUERY_STRING));
+        assertThat(remote.query(expandNames("SELECT rolcreatedb FROM pg_roles WHERE rolname IN (':first', ':third')")))
+                .containsExactly("false", "false");
+    }
+
+    @Test
     void finalPointWriteCommitsOnlyWithRoles() {
         remote.executeWithoutSync(expandNames("CREATE ROLE :third"));
         cluster.beforePut = key -> {

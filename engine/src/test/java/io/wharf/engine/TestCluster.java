@@ -61,6 +61,9 @@ final class TestCluster implements AutoCloseable {
     /** Each read of a whole object waits for this future. */
     volatile CompletableFuture<Void> readRelease = CompletableFuture.completedFuture(null);
 
+    /** Receives the key of each read. */
+    volatile Consumer<String> beforeRead = _ -> {};
+
     /** These receive the key of each put. */
     volatile Consumer<String> beforePut = _ -> {};
 
@@ -76,6 +79,9 @@ final class TestCluster implements AutoCloseable {
             }
             if (method.getName().equals("getObject")) {
                 readRelease.join();
+            }
+            if (method.getName().startsWith("get")) {
+                beforeRead.accept(arguments[0].toString());
             }
             if (!method.getName().startsWith("put")) {
                 return method.invoke(delegate, arguments);

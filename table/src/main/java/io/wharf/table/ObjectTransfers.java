@@ -3,6 +3,7 @@ package io.wharf.table;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
@@ -69,13 +70,13 @@ final class ObjectTransfers {
     /** The caller verifies the content if the object has a trailer. */
     List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
         String key = object.getKey();
-        List<ByteString> contents = callStore(
+        List<ByteString> contents = Cancellation.callCancellably(() -> callStore(
                         key,
                         () -> store.getRanges(
                                 key,
                                 ranges.stream()
                                         .map(range -> new ObjectStore.Range(range.offset(), range.length()))
-                                        .toList()))
+                                        .toList())))
                 .orElseThrow(() -> createAbsentError(key));
         if (contents.stream().mapToLong(ByteString::size).sum()
                 != ranges.stream().mapToLong(ByteRange::length).sum()) {

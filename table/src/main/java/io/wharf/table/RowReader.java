@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -53,9 +54,11 @@ public final class RowReader {
             Supplier<RowBatch> read = () -> reader.readPositions(segment, columns, positions.toIntArray());
             reads.add(
                     segment instanceof StoredFile file && index < addresses.length
-                            ? file.getStorage().getIndexReaders().submitTask(read)
-                            : CompletableFuture.completedFuture(read.get()));
+                            ? file.getStorage().getIndexReaders().submitTask(Cancellation.propagateCancellation(read))
+                            : CompletableFuture.supplyAsync(read, Runnable::run));
         }
+        // The reader may reserve memory for its statement, so no call of it outlasts this one, even after a failure.
+        FutureResults.awaitResult(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)));
         return RowBatch.concatenate(
                 ColumnLists.listColumnTypes(columns),
                 reads.stream().map(FutureResults::awaitResult).toList());

@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -236,7 +235,14 @@ public final class TableStorage implements AutoCloseable {
         return downloadPolicy;
     }
 
+    /** A download continues if the caller's statement is cancelled, since other statements may wait for it. */
     LocalObjectCache.Pin openObject(ObjectReference object) {
+        return objectCache.isLoaded(object.getKey())
+                ? downloadObject(object)
+                : Cancellation.callCancellably(() -> downloadObject(object), LocalObjectCache.Pin::close);
+    }
+
+    private LocalObjectCache.Pin downloadObject(ObjectReference object) {
         return objectCache.downloadObject(object.getKey(), object.getSizeBytes(), new LocalObjectCache.Loader() {
             @Override
             public void writeFile(Path path) {
@@ -302,24 +308,12 @@ public final class TableStorage implements AutoCloseable {
     /** Waits for room in the write buffer, and returns the action that releases it. */
     Runnable reserveWriteBuffer(long sizeBytes) {
         int permitCount = convertToPermits(Math.min(sizeBytes, options.writeBufferBytes));
-        Supplier<Runnable> acquire = () -> {
-            writeBufferMebibytes.acquireUninterruptibly(permitCount);
-            return () -> writeBufferMebibytes.release(permitCount);
-        };
-        if (Cancellation.findCurrent() == null) {
-            return acquire.get();
-        }
-        CompletableFuture<Runnable> grant = CompletableFuture.supplyAsync(acquire, Thread::startVirtualThread);
-        try {
-            return Cancellation.awaitCancellably(grant);
-        } catch (WharfException cancellation) {
-            var _ = grant.thenAccept(Runnable::run);
-            throw cancellation;
-        }
+        Cancellation.acquireCancellably(writeBufferMebibytes, permitCount);
+        return () -> writeBufferMebibytes.release(permitCount);
     }
 
     ObjectReference uploadDeleteFile(String key, RowIdSet ids) {
-        ObjectReference object = transfers.uploadBytes(key, ids.encodeSet());
+        ObjectReference object = Cancellation.callCancellably(() -> transfers.uploadBytes(key, ids.encodeSet()));
         deleteFiles.putFile(key, ids);
         return object;
     }
@@ -334,7 +328,9 @@ public final class TableStorage implements AutoCloseable {
     }
 
     DeleteFile loadDeleteFile(ObjectReference object) {
-        return deleteFiles.loadFile(object.getKey(), () -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
+        Supplier<DeleteFile> load =
+                () -> deleteFiles.loadFile(object.getKey(), () -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
+        return isDeleteFileLoaded(object) ? load.get() : Cancellation.callCancellably(load);
     }
 
     private static int convertToPermits(long sizeBytes) {

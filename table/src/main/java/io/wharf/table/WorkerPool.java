@@ -1,6 +1,6 @@
 package io.wharf.table;
 
-import io.wharf.common.FutureResults;
+import io.wharf.common.Cancellation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,7 +38,7 @@ final class WorkerPool implements AutoCloseable {
         List<CompletableFuture<R>> futures = inputs.stream()
                 .map(input -> submitTask(() -> function.apply(input)))
                 .toList();
-        return futures.stream().map(FutureResults::awaitResult).toList();
+        return futures.stream().map(Cancellation::awaitCancellably).toList();
     }
 
     @Override

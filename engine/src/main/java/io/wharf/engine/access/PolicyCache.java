@@ -60,7 +60,7 @@ public final class PolicyCache implements PolicyStore {
     @Override
     public void updatePolicy(UnaryOperator<AccessPolicy> update) {
         committer.updatePolicy(update);
-        readCurrentPolicy();
+        var _ = Cancellation.runUncancellably(this::readCurrentPolicy);
     }
 
     /** See {@link PolicyCommitter#preparePolicy}. */

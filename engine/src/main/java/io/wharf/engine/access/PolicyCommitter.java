@@ -19,7 +19,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,11 +119,16 @@ public final class PolicyCommitter {
         });
     }
 
-    /** Applies {@code update} once no policy is pending, and returns the pending policy {@code ownId} if it has added that. */
+    /**
+     * Applies {@code update} once no policy is pending, and returns the pending policy {@code ownId} if it has added that.
+     * A cancellation ends the wait unless a write was attempted, which storage may have applied.
+     */
     private @Nullable PendingPolicy updateExclusively(@Nullable String ownId, UnaryOperator<AccessPolicy> update) {
+        AtomicBoolean hasAttemptedWrite = new AtomicBoolean();
         while (true) {
             AtomicReference<@Nullable PendingPolicy> result = new AtomicReference<>();
             catalog.updateAccessPolicy(stored -> {
+                hasAttemptedWrite.compareAndSet(false, stored.pendingPolicy() == null);
                 AccessPolicy updated = stored.pendingPolicy() == null ? update.apply(stored) : stored;
                 result.set(updated.pendingPolicy());
                 return updated;
@@ -130,9 +137,15 @@ public final class PolicyCommitter {
             if (pending == null || pending.id().equals(ownId)) {
                 return pending;
             }
-            resolvePending(pending, readOutcome(pending), CONTENDED_TIMEOUT);
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-            Cancellation.checkWait();
+            Supplier<Boolean> wait = () -> {
+                resolvePending(pending, readOutcome(pending), CONTENDED_TIMEOUT);
+                Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+                return true;
+            };
+            // A pending policy takes effect only with its transaction, so its write is no commit.
+            var _ = (hasAttemptedWrite.get() && ownId == null)
+                    ? Cancellation.runUncancellably(wait)
+                    : Cancellation.callCancellably(wait);
         }
     }
 

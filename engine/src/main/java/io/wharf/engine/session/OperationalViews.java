@@ -3,6 +3,7 @@ package io.wharf.engine.session;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.common.Cancellation;
 import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
@@ -39,13 +40,14 @@ final class OperationalViews {
             case "wharf_statement_history" -> session.services.history().listRows(viewer);
             case "wharf_commits" -> {
                 viewer.requireSuperuser("read " + tableName);
-                yield LogViews.listCommits(session, snapshot);
+                yield Cancellation.callCancellably(() -> LogViews.listCommits(session, snapshot));
             }
-            case "wharf_history" -> List.of(LogViews.describeHistory(session, snapshot));
-            case "wharf_ownership_history" -> LogViews.listTakeovers(session);
+            case "wharf_history" ->
+                List.of(Cancellation.callCancellably(() -> LogViews.describeHistory(session, snapshot)));
+            case "wharf_ownership_history" -> Cancellation.callCancellably(() -> LogViews.listTakeovers(session));
             case "wharf_pins" -> {
                 viewer.requireSuperuser("read " + tableName);
-                yield LogViews.listPins(session.services);
+                yield Cancellation.callCancellably(() -> LogViews.listPins(session.services));
             }
             case "wharf_nodes" ->
                 topology.nodes().values().stream()

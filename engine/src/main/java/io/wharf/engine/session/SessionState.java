@@ -229,7 +229,7 @@ final class SessionState implements TransactionManager.Listener {
         } else if (transaction.hasChanges()) {
             commitWithPolicy(transaction);
         } else {
-            commitToSharedCatalog(policies::commitChanges);
+            runCatalogCommit(policies::commitChanges);
         }
         if (!databaseChanges.isEmpty()) {
             commitToSharedCatalog(this::applyDatabaseChanges);
@@ -276,12 +276,17 @@ final class SessionState implements TransactionManager.Listener {
 
     /** Runs {@code change}, which writes to the shared catalog in storage. */
     void commitToSharedCatalog(Runnable change) {
+        var _ = Cancellation.runUncancellably(() -> {
+            runCatalogCommit(change);
+            return true;
+        });
+    }
+
+    /** Like {@link #commitToSharedCatalog}, for a {@code change} that reports a cancellation only if it has written nothing. */
+    private void runCatalogCommit(Runnable change) {
         database.runCommit(() -> {
             try {
-                var _ = Cancellation.runUncancellably(() -> {
-                    change.run();
-                    return true;
-                });
+                change.run();
             } catch (StoreUnavailableException e) {
                 throw new WharfException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN,

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TypeKind;
@@ -55,7 +56,8 @@ final class StatementVersions {
         try {
             long version = point.getOutputTypes().getFirst().kind() == TypeKind.BIGINT
                     ? value
-                    : session.database.getDatabase().getHistory().findVersion(value);
+                    : Cancellation.callCancellably(
+                            () -> session.database.getDatabase().getHistory().findVersion(value));
             DatabaseState state = transaction.pinPastVersion(version);
 
             return new SchemaHistory.PastCatalog(version, state.getCatalog());

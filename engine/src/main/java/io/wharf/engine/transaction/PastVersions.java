@@ -1,6 +1,7 @@
 package io.wharf.engine.transaction;
 
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
 import io.wharf.table.DatabaseState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +34,8 @@ final class PastVersions {
     synchronized DatabaseState pinVersion(long version) {
         DatabaseState state = statesByVersion.get(version);
         if (state == null) {
-            try (PinnedSnapshot pin = database.getDatabase().getHistory().acquireSnapshot(version)) {
+            try (PinnedSnapshot pin = Cancellation.callCancellably(
+                    () -> database.getDatabase().getHistory().acquireSnapshot(version), PinnedSnapshot::close)) {
                 state = pin.getState();
                 pinReleases.computeIfAbsent(version, _ -> pin.detachPin());
             }

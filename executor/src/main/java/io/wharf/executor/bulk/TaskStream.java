@@ -74,8 +74,8 @@ final class TaskStream implements RowStream {
             Supplier<List<RowBatch>> task = tasks.createNextTask();
             exhausted = task == null;
             if (task != null) {
-                pendingResults.addLast(
-                        CompletableFuture.supplyAsync(() -> closed ? List.of() : task.get(), workers.executor));
+                pendingResults.addLast(CompletableFuture.supplyAsync(
+                        () -> closed ? List.of() : cancellation.runWithCancellableWaits(task), workers.executor));
             }
         }
     }

@@ -47,7 +47,7 @@ final class LocalFiles implements AutoCloseable {
         ConcurrentLinkedQueue<DataFile> missingFiles = new ConcurrentLinkedQueue<>();
         for (DataFile file : reservedFilesByKey.values()) {
             if (cache.isCached(file)) {
-                openFile(file);
+                openFile(file, cancellation);
             } else {
                 missingFiles.add(file);
             }
@@ -57,7 +57,7 @@ final class LocalFiles implements AutoCloseable {
             try {
                 for (DataFile file = missingFiles.poll(); file != null; file = missingFiles.poll()) {
                     cancellation.throwIfCancelled();
-                    openFile(file);
+                    openFile(file, cancellation);
                 }
             } catch (RuntimeException failure) {
                 missingFiles.clear();
@@ -90,7 +90,7 @@ final class LocalFiles implements AutoCloseable {
         reservations.forEach(DataFileCache.Reservation::close);
     }
 
-    private void openFile(DataFile file) {
-        openFilesByKey.put(file.getObjectKey(), cache.openFile(file));
+    private void openFile(DataFile file, Cancellation cancellation) {
+        openFilesByKey.put(file.getObjectKey(), cancellation.runWithCancellableWaits(() -> cache.openFile(file)));
     }
 }

@@ -77,7 +77,7 @@ final class ColdLookups {
         Semaphore readPermits = new Semaphore(cache.getPools().getRowReaderCount() / 2);
         for (TableCache.SegmentRows rows : found) {
             if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
-                readPermits.acquireUninterruptibly();
+                Cancellation.acquireCancellably(readPermits, 1);
                 long enqueueTimeNanos = System.nanoTime();
                 tasks.add(CompletableFuture.completedFuture(rows)
                         .thenComposeAsync(
