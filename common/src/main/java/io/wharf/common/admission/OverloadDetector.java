@@ -1,11 +1,14 @@
 package io.wharf.common.admission;
 
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Decides from a queue's delay which requests to refuse. A burst or a stall raises the delay briefly, and refuses nothing.
  * A delay that persists starts an overload, which lasts until the delay has stayed within its target. See
- * journal/admission.md. Thread-safe.
+ * journal/admission.md. Thread-safe and lock-free: every request passes through it, and on a busy node all of them would
+ * block behind a preempted lock holder.
  */
 public final class OverloadDetector {
     private static final long ONSET_NANOS = Duration.ofSeconds(2).toNanos();
@@ -20,60 +23,71 @@ public final class OverloadDetector {
     /** The warm-up starts with this sample, or with the first excessive delay. */
     private static final int WARMUP_START_SAMPLE_COUNT = 1000;
 
+    private record State(
+            int sampleCount,
+            long warmupStartNanos,
+            long targetNanos,
+            boolean excessive,
+            long lastSampleNanos,
+            long excessiveNanos,
+            boolean overloaded,
+            long overloadStartNanos,
+            long lastAboveTargetNanos) {}
+
     private final DelayLimits limits;
-    private int sampleCount;
-    private long warmupStartNanos;
-    private boolean warmingUp;
-    private boolean wasExcessive;
-    private long lastSampleNanos;
-    private long excessiveNanos;
-    private boolean overloaded;
-    private long overloadStartNanos;
-    private long lastAboveTargetNanos;
+    private final AtomicReference<State> state = new AtomicReference<>(new State(0, 0, 0, false, 0, 0, false, 0, 0));
 
     public OverloadDetector(DelayLimits limits) {
         this.limits = limits;
     }
 
     /** Records the state of the queue at {@code nowNanos}. */
-    public synchronized void addSample(long nowNanos, int waitingCount, long delayNanos) {
-        boolean excessive = waitingCount > limits.guaranteedWaitingCount()
-                && delayNanos > limits.overloadDelay().toNanos();
-        if (sampleCount < WARMUP_START_SAMPLE_COUNT) {
-            sampleCount = excessive ? WARMUP_START_SAMPLE_COUNT : sampleCount + 1;
-            warmupStartNanos = nowNanos;
-        }
-        warmingUp = Math.max(0, nowNanos - warmupStartNanos)
-                < limits.warmupDuration().toNanos();
-        excessive &= !warmingUp || delayNanos > WARMUP_DELAY_NANOS;
-        excessiveNanos =
-                excessive && wasExcessive ? excessiveNanos + Math.min(nowNanos - lastSampleNanos, MAX_SAMPLE_NANOS) : 0;
-        wasExcessive = excessive;
-        lastSampleNanos = nowNanos;
-        overloaded &= nowNanos - lastAboveTargetNanos < RECOVERY_NANOS;
-        if (!overloaded && excessiveNanos >= (warmingUp ? WARMUP_ONSET_NANOS : ONSET_NANOS)) {
-            overloaded = true;
-            overloadStartNanos = nowNanos;
-        }
-        if (delayNanos > getTargetNanos()) {
-            lastAboveTargetNanos = nowNanos;
-        }
+    public void addSample(long nowNanos, int waitingCount, long delayNanos) {
+        var _ = updateState(nowNanos, waitingCount, delayNanos);
     }
 
     /**
      * Adds a sample, and returns whether to admit a request whose measured or expected delay is {@code delayNanos}. One that
      * arrived before the overload may be part of a burst, and is admitted.
      */
-    public synchronized boolean tryAdmit(long nowNanos, long arrivalNanos, int waitingCount, long delayNanos) {
-        addSample(nowNanos, waitingCount, delayNanos);
-        return !overloaded || arrivalNanos - overloadStartNanos < 0 || delayNanos <= getTargetNanos();
+    public boolean tryAdmit(long nowNanos, long arrivalNanos, int waitingCount, long delayNanos) {
+        State current = updateState(nowNanos, waitingCount, delayNanos);
+        return !current.overloaded
+                || arrivalNanos - current.overloadStartNanos < 0
+                || delayNanos <= current.targetNanos;
     }
 
-    private long getTargetNanos() {
-        return warmingUp ? WARMUP_DELAY_NANOS : limits.targetDelay().toNanos();
+    boolean isOverloaded() {
+        return Objects.requireNonNull(state.get()).overloaded;
     }
 
-    synchronized boolean isOverloaded() {
-        return overloaded;
+    /** Of concurrent samples, only one is stored. */
+    private State updateState(long nowNanos, int waitingCount, long delayNanos) {
+        State previous = Objects.requireNonNull(state.get());
+        boolean excessive = waitingCount > limits.guaranteedWaitingCount()
+                && delayNanos > limits.overloadDelay().toNanos();
+        int sampleCount =
+                excessive ? WARMUP_START_SAMPLE_COUNT : Math.min(previous.sampleCount + 1, WARMUP_START_SAMPLE_COUNT);
+        long warmupStartNanos = previous.sampleCount < WARMUP_START_SAMPLE_COUNT ? nowNanos : previous.warmupStartNanos;
+        boolean warmingUp = Math.max(0, nowNanos - warmupStartNanos)
+                < limits.warmupDuration().toNanos();
+        long targetNanos = warmingUp ? WARMUP_DELAY_NANOS : limits.targetDelay().toNanos();
+        excessive &= !warmingUp || delayNanos > WARMUP_DELAY_NANOS;
+        long excessiveNanos = excessive && previous.excessive
+                ? previous.excessiveNanos + Math.min(nowNanos - previous.lastSampleNanos, MAX_SAMPLE_NANOS)
+                : 0;
+        boolean staysOverloaded = previous.overloaded && nowNanos - previous.lastAboveTargetNanos < RECOVERY_NANOS;
+        State next = new State(
+                sampleCount,
+                warmupStartNanos,
+                targetNanos,
+                excessive,
+                nowNanos,
+                excessiveNanos,
+                staysOverloaded || excessiveNanos >= (warmingUp ? WARMUP_ONSET_NANOS : ONSET_NANOS),
+                staysOverloaded ? previous.overloadStartNanos : nowNanos,
+                delayNanos > targetNanos ? nowNanos : previous.lastAboveTargetNanos);
+        state.compareAndSet(previous, next);
+        return next;
     }
 }

@@ -41,6 +41,8 @@ public final class SessionScheduler {
     private final AtomicLong refusalCredits = new AtomicLong();
     /** The estimated remaining run time of the slow requests that wait. */
     private final AtomicLong slowRunNanos = new AtomicLong();
+    /** The part of {@link #slowRunNanos} of the requests that run in order of arrival. */
+    private final AtomicLong orderedRunNanos = new AtomicLong();
 
     SessionScheduler(int coreCount, DelayLimits limits) {
         this.coreCount = coreCount;
@@ -103,10 +105,13 @@ public final class SessionScheduler {
             fastPool.submitContinuation(continuation, System.nanoTime());
             return;
         }
+        long orderedNanos = runNanos < LONG_RUN_NANOS ? countedNanos : 0;
         slowRunNanos.addAndGet(countedNanos);
+        orderedRunNanos.addAndGet(orderedNanos);
         slowPool.submitContinuation(
                 () -> {
                     slowRunNanos.addAndGet(-countedNanos);
+                    orderedRunNanos.addAndGet(-orderedNanos);
                     continuation.run();
                 },
                 runNanos < LONG_RUN_NANOS
@@ -122,8 +127,12 @@ public final class SessionScheduler {
         return fastDetector.tryAdmit(System.nanoTime(), arrivalNanos, fastPool.getWaitingCount(), delayNanos);
     }
 
-    boolean tryAdmitSlowRequest(long arrivalNanos) {
+    /** A request that is expected to end well before it takes turns passes those that do, so they cannot cause its refusal. */
+    boolean tryAdmitSlowRequest(long arrivalNanos, long expectedNanos) {
         return slowDetector.tryAdmit(
-                System.nanoTime(), arrivalNanos, slowPool.getWaitingCount(), slowRunNanos.get() / coreCount);
+                        System.nanoTime(), arrivalNanos, slowPool.getWaitingCount(), slowRunNanos.get() / coreCount)
+                || (expectedNanos < LONG_RUN_NANOS / 2
+                        && orderedRunNanos.get() / coreCount
+                                <= limits.targetDelay().toNanos());
     }
 }

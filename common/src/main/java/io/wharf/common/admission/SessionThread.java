@@ -2,8 +2,11 @@ package io.wharf.common.admission;
 
 import io.wharf.common.WharfException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,9 @@ public final class SessionThread {
     private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
     private static final ScopedValue<SessionThread> CURRENT = ScopedValue.newInstance();
     private static final int NO_SLOT = -1;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    /** A shorter interval counts whole, which saves a system call. */
+    private static final long MIN_MEASURED_NANOS = Duration.ofMillis(1).toNanos();
 
     private final SessionScheduler scheduler;
     /** The task that runs this thread, as opposed to those of the threads that it starts. */
@@ -26,12 +32,13 @@ public final class SessionThread {
     private final AtomicReference<@Nullable Thread> carrier = new AtomicReference<>();
 
     private volatile boolean awaitsRequest = true;
-    /** The run time of the request, without the intervals that ended by blocking. */
+    /** The CPU time of the request, without the intervals that ended by blocking. By elapsed time, all requests of a busy node would be slow. */
     private volatile long runNanos;
 
     private long arrivalNanos;
     private long delayNanos;
     private long intervalStartNanos;
+    private long intervalStartCpuNanos;
     private int historySlot = NO_SLOT;
     private long expectedNanos;
 
@@ -82,7 +89,7 @@ public final class SessionThread {
             int slot = RunTimeHistory.computeSlot(sql);
             long averageNanos = scheduler.getHistory().getAverageNanos(slot);
             boolean slow = SessionScheduler.isSlow(averageNanos);
-            if (slow && !scheduler.tryAdmitSlowRequest(arrivalNanos) && !isAdmitted) {
+            if (slow && !scheduler.tryAdmitSlowRequest(arrivalNanos, averageNanos) && !isAdmitted) {
                 return false;
             }
             scheduler.addRefusalCredit();
@@ -102,8 +109,8 @@ public final class SessionThread {
      */
     public void finishRequest(boolean continues) {
         updateRunTime();
-        if (historySlot != NO_SLOT) {
-            scheduler.getHistory().recordRun(historySlot, Math.min(runNanos, SessionScheduler.LONG_RUN_NANOS));
+        if (historySlot != NO_SLOT && runNanos < SessionScheduler.LONG_RUN_NANOS) {
+            scheduler.getHistory().recordRun(historySlot, runNanos);
         }
         historySlot = NO_SLOT;
         runNanos = 0;
@@ -134,7 +141,20 @@ public final class SessionThread {
 
     private void updateRunTime() {
         long nowNanos = System.nanoTime();
-        long totalNanos = runNanos + nowNanos - intervalStartNanos;
+        long intervalNanos = nowNanos - intervalStartNanos;
+        Thread currentCarrier = carrier.get();
+        if (intervalNanos >= MIN_MEASURED_NANOS && currentCarrier != null) {
+            long cpuNanos = THREADS.getThreadCpuTime(currentCarrier.threadId());
+            intervalNanos = Math.min(intervalNanos, cpuNanos - intervalStartCpuNanos);
+            intervalStartCpuNanos = cpuNanos;
+        }
+        long totalNanos = runNanos + intervalNanos;
+        // Long requests take turns, so in a backlog none may finish for a long time.
+        if (historySlot != NO_SLOT
+                && runNanos < SessionScheduler.LONG_RUN_NANOS
+                && totalNanos >= SessionScheduler.LONG_RUN_NANOS) {
+            scheduler.getHistory().recordRun(historySlot, SessionScheduler.LONG_RUN_NANOS);
+        }
         runNanos = totalNanos;
         intervalStartNanos = nowNanos;
     }
@@ -166,6 +186,7 @@ public final class SessionThread {
     private void runInterval(Runnable continuation) {
         carrier.set(Thread.currentThread());
         intervalStartNanos = System.nanoTime();
+        intervalStartCpuNanos = THREADS.getCurrentThreadCpuTime();
         continuation.run();
         carrier.compareAndSet(Thread.currentThread(), null);
     }

@@ -2,6 +2,8 @@ package io.wharf.common.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class OverloadDetectorTest {
@@ -21,6 +23,15 @@ class OverloadDetectorTest {
         assertThat(countRefusals(5000, 500, 2000)).isZero();
         assertThat(countRefusals(5000, 500, 2000)).isEqualTo(3000);
         assertThat(countRefusals(1000, 500, 700)).isZero();
+    }
+
+    @Test
+    void admitsWhileAnotherThreadHoldsItsMonitor() throws Exception {
+        synchronized (detector) {
+            assertThat(CompletableFuture.supplyAsync(() -> detector.tryAdmit(0, 0, 0, 0))
+                            .get(30, TimeUnit.SECONDS))
+                    .isTrue();
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ class SessionSchedulerTest {
             1, new DelayLimits(2, Duration.ofMillis(20), Duration.ofMillis(10), Duration.ZERO, Duration.ofMillis(100)));
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean stopped;
+    private volatile long hash;
 
     @AfterEach
     void stopSessions() {
@@ -58,7 +59,7 @@ class SessionSchedulerTest {
         for (int index = 0; index < 20; index++) {
             startSession(session -> {
                 if (session.tryAdmitStatement("SELECT slow(" + System.nanoTime() + ")", false)) {
-                    occupyCarrier(25);
+                    consumeCpuTime(25);
                 } else {
                     otherAdmitted.complete(session.tryAdmitStatement("SELECT fast()", false));
                 }
@@ -66,6 +67,56 @@ class SessionSchedulerTest {
             });
         }
         assertThat(otherAdmitted.join()).isTrue();
+    }
+
+    @Test
+    void refusesOnlyLongStatementsDuringTheirBacklog() {
+        String mediumSql = "SELECT medium()";
+        scheduler.getHistory().recordRun(RunTimeHistory.computeSlot(mediumSql), SessionScheduler.LONG_RUN_NANOS);
+        for (int index = 0; index < 10; index++) {
+            startSession(session -> {
+                var _ = session.tryAdmitStatement("SELECT endless()", true);
+                while (!stopped) {
+                    consumeCpuTime(1);
+                    yieldCarrier();
+                }
+            });
+        }
+        boolean isSelective = false;
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(45).toNanos();
+        while (!isSelective && System.nanoTime() - deadlineNanos < 0) {
+            isSelective = !probeAdmission("SELECT endless()") && probeAdmission(mediumSql);
+        }
+        assertThat(isSelective).isTrue();
+    }
+
+    @Test
+    void timeWithoutACoreDoesNotMakeAStatementSlow() {
+        String sql = "SELECT descheduled()";
+        Thread thread = new SessionThread(scheduler).createThread(() -> {
+            var _ = SessionThread.getCurrent().tryAdmitStatement(sql, false);
+            // Like a preemption by the kernel, a native wait keeps the thread on its carrier.
+            var _ = new Epoll().awaitEvents(new Epoll.Events(), 250);
+            SessionThread.getCurrent().finishRequest(false);
+        });
+        thread.start();
+        Uninterruptibles.joinUninterruptibly(thread);
+        assertThat(scheduler.getHistory().getAverageNanos(RunTimeHistory.computeSlot(sql)))
+                .isLessThan(CarrierPool.TIME_SLICE.toNanos());
+    }
+
+    /** Returns whether a new session may run {@code sql}. It records no run time. */
+    private boolean probeAdmission(String sql) {
+        CompletableFuture<Boolean> admitted = new CompletableFuture<>();
+        new SessionThread(scheduler)
+                .createThread(() -> admitted.complete(SessionThread.getCurrent().tryAdmitStatement(sql, false)))
+                .start();
+        return admitted.join();
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // For a virtual thread, this is the only way to give up its carrier.
+    private static void yieldCarrier() {
+        Thread.yield();
     }
 
     /** Repeats {@code request} until the test ends. */
@@ -77,6 +128,15 @@ class SessionSchedulerTest {
         });
         threads.add(thread);
         thread.start();
+    }
+
+    /** Takes at least {@code millis} of CPU time, since each step needs the previous one's result. */
+    private void consumeCpuTime(int millis) {
+        long value = hash;
+        for (long step = 0; step < millis * 1_000_000L; step++) {
+            value = (value ^ value >>> 29) * 0x9E3779B97F4A7C15L + step;
+        }
+        hash = value;
     }
 
     private static void occupyCarrier(int millis) {

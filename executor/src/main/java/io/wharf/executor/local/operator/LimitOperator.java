@@ -28,7 +28,7 @@ public final class LimitOperator implements Operator {
             Plan.Limit plan,
             List<SortKey> keys,
             Operator input,
-            BiFunction<Pipeline, TopRowSource, TopRowSource> addSummary) {
+            BiFunction<Pipeline, TopRowSource.Search, TopRowSource> addSummary) {
         this.plan = plan;
         this.keys = keys;
         this.input = input;
@@ -38,12 +38,12 @@ public final class LimitOperator implements Operator {
                 : null;
     }
 
-    private static TopRowSource createSearch(Pipeline pipeline, List<SortKey> keys) {
+    private static TopRowSource.Search createSearch(Pipeline pipeline, List<SortKey> keys) {
         Pipeline searchable =
                 pipeline.removeRedundantSteps(keys.stream().map(SortKey::symbol).toList());
         ScanBudget budget = ScanBudget.estimateCost(searchable);
-        return (limit, execution) ->
-                pipeline.applySteps(new TopRowSearch(searchable, budget, keys, limit).findRows(execution), execution);
+        return (limit, execution, findResult) -> new TopRowSearch(searchable, budget, keys, limit)
+                .findRows(execution, rows -> pipeline.applySteps(rows, execution), findResult);
     }
 
     @Override

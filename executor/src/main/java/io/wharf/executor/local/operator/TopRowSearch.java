@@ -23,6 +23,8 @@ import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +115,9 @@ final class TopRowSearch {
         return new Result(pipeline.access().createBuilder().build(), false, Long.MAX_VALUE);
     }
 
-    TableRows findRows(Execution execution) {
+    /** Returns what {@code finish} makes of the first rows, or the first result of {@code findResult}. See {@link TopRowSource.Search}. */
+    Rows findRows(Execution execution, Function<TableRows, Rows> finish, LongFunction<@Nullable Rows> findResult) {
+        long previousRowCount = execution.getChargedRowCount();
         ZoneQueue queue = new ZoneQueue(bindScan(execution), this::findBestRank, budget, execution);
         Result result = createEmptyResult();
         List<ZoneScan> pendingZones = new ArrayList<>();
@@ -134,13 +138,18 @@ final class TopRowSearch {
             pendingZones.add(zone);
             pendingRowCount += Math.min(limit, zone.getCandidateCount());
             if (pendingRowCount >= batchRowCount) {
+                Rows shared = findResult.apply(
+                        execution.getChargedRowCount() - previousRowCount + ZoneScan.sumCosts(pendingZones));
+                if (shared != null) {
+                    return shared;
+                }
                 result = addZones(result, pendingZones, execution);
                 pendingZones.clear();
                 pendingRowCount = 0;
                 batchRowCount *= 4;
             }
         }
-        return addZones(result, pendingZones, execution).rows();
+        return finish.apply(addZones(result, pendingZones, execution).rows());
     }
 
     private Result addZones(Result result, List<ZoneScan> zones, Execution execution) {

@@ -28,11 +28,11 @@ record SummarizedTopRows(
         SummaryShape shape,
         TopRowsSummary.Layout layout,
         List<Step> deferredSteps,
-        TopRowSource search)
+        TopRowSource.Search search)
         implements TopRowSource {
 
     static TopRowSource compileSource(
-            Pipeline pipeline, List<SortKey> keys, Plan plan, TopRowSource search, SummaryPlanner planner) {
+            Pipeline pipeline, List<SortKey> keys, Plan plan, TopRowSource.Search search, SummaryPlanner planner) {
         List<Symbol> keySymbols = keys.stream().map(SortKey::symbol).toList();
         Set<Symbol> needed = new HashSet<>(keySymbols);
         List<Step> retained = new ArrayList<>();
@@ -89,6 +89,7 @@ record SummarizedTopRows(
             return search.findRows(limit, execution);
         }
         return request.answerQuery(
-                rows -> Step.applySteps(deferredSteps, rows, execution), _ -> search.findRows(limit, execution));
+                rows -> Step.applySteps(deferredSteps, rows, execution),
+                findResult -> search.findRows(limit, execution, findResult));
     }
 }

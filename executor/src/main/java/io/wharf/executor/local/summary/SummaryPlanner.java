@@ -46,7 +46,8 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
     }
 
     /** Like {@link #compileAggregate} for the first rows of {@code pipeline}, which is the unsorted input of {@code plan}. */
-    public TopRowSource compileTopRows(Pipeline pipeline, List<SortKey> keys, Plan.Limit plan, TopRowSource search) {
+    public TopRowSource compileTopRows(
+            Pipeline pipeline, List<SortKey> keys, Plan.Limit plan, TopRowSource.Search search) {
         return keys.isEmpty() ? search : SummarizedTopRows.compileSource(pipeline, keys, plan, search, this);
     }
 

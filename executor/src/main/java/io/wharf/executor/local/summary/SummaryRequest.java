@@ -41,12 +41,12 @@ record SummaryRequest(
         Consumer<ScanCause> largeScanListener) {
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryRequest.class);
 
-    /** A direct scan that costs this many times the minimum for a summary is recorded before it runs. */
-    private static final int ANNOUNCED_SCAN_FACTOR = 32;
+    /** A direct scan that costs this many times the minimum for a summary is recorded before it runs. Its estimate can be a 16th of its cost. */
+    private static final int ANNOUNCED_SCAN_FACTOR = 2;
 
     /** Computes a query's result without a summary. */
     interface DirectScan {
-        /** {@code findResult} may be called with the cost of the scan before it starts. Rows that it returns are the result. */
+        /** {@code findResult} may be called with a lower bound of the cost before a part of the scan starts. Rows that it returns are the result. */
         Rows readRows(LongFunction<@Nullable Rows> findResult);
     }
 
@@ -185,25 +185,22 @@ record SummaryRequest(
         }
         long previousRowCount = execution.getChargedRowCount();
         AtomicBoolean isLarge = new AtomicBoolean();
+        AtomicBoolean isShared = new AtomicBoolean();
         try {
             Rows rows = scan.readRows(cost -> {
-                isLarge.set(cost >= (long) ANNOUNCED_SCAN_FACTOR * cache.getMinDirectCost());
-                SummaryUpdate.Answer shared = isLarge.get() ? announceScan(cost) : null;
+                if (cost < (long) ANNOUNCED_SCAN_FACTOR * cache.getMinDirectCost() || isLarge.getAndSet(true)) {
+                    return null;
+                }
+                SummaryUpdate.Answer shared = announceScan(cost);
+                isShared.set(shared != null);
                 return shared == null ? null : reader.apply(shared.buildResult());
             });
-            if (!isLarge.get()) {
-                recordDirectScan(execution.getChargedRowCount() - previousRowCount);
+            if (!isShared.get()) {
+                recordFinalCost(execution.getChargedRowCount() - previousRowCount, isLarge.get());
             }
             return rows;
         } catch (FallbackException e) {
-            long cost = e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost();
-            SummaryEntry announced = isLarge.get() ? cache.findEntry(key) : null;
-            if (announced == null) {
-                recordDirectScan(cost);
-            } else {
-                // Counting the scan again would make a single query look recurrent.
-                announced.recordDirectCost(cost);
-            }
+            recordFinalCost(e.isCostLimit() ? SummaryEntry.UNLIMITED_COST : cache.getMinDirectCost(), isLarge.get());
             // Otherwise all the queries that start together would go to the general executor.
             answer = e.isCostLimit() ? findAnswer() : null;
             if (answer == null) {
@@ -221,6 +218,16 @@ record SummaryRequest(
             recordDirectScan(cost);
         }
         return answer;
+    }
+
+    private void recordFinalCost(long cost, boolean isAnnounced) {
+        SummaryEntry announced = isAnnounced ? cache.findEntry(key) : null;
+        if (announced == null) {
+            recordDirectScan(cost);
+        } else {
+            // Counting the scan again would make a single query look recurrent.
+            announced.recordDirectCost(cost);
+        }
     }
 
     private void recordDirectScan(long cost) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks how many rows summaries read. The table starts with 50,000. */
 class SummaryCacheTest {
@@ -259,6 +261,22 @@ class SummaryCacheTest {
         fixture.repeatQuery(SummaryFixture.formatQuery(template, 0, 50_050));
         assertThatThrownBy(() -> fixture.runLocally(formatQuery(template, 0), database.getSnapshot()))
                 .hasMessageContaining("division by zero");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT status, sum(weight) FROM facts WHERE {time} GROUP BY 1",
+                "SELECT id FROM facts WHERE {time} ORDER BY weight + 1, id LIMIT 5"
+            })
+    void unfinishedScansCountTowardTheBuild(String template) {
+        // Another statement loads the columns.
+        fixture.checkQuery(formatQuery("SELECT max(status), max(weight), max(id) FROM facts WHERE {time}", 25_000));
+        String query = formatQuery(template, 25_000);
+        fixture.abandonQuery(query);
+        fixture.abandonQuery(query);
+        fixture.checkQuery(query);
+        assertThat(fixture.getStatistics().answerCount()).isOne();
     }
 
     @Test

@@ -1,9 +1,12 @@
 package io.wharf.executor.local.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
 import io.wharf.executor.QueryExecutor;
@@ -92,6 +95,18 @@ final class SummaryFixture implements AutoCloseable {
 
     List<String> runLocally(String sql, DatabaseSnapshot snapshot) {
         return runQuery(new PhysicalPlanner(local), sql, snapshot);
+    }
+
+    /** Runs {@code sql} until its first check of the cancellation. */
+    void abandonQuery(String sql) {
+        DatabaseSnapshot snapshot = database.getSnapshot();
+        ExecutionContext context = createContext(snapshot);
+        WharfException reason = new WharfException(SqlState.QUERY_CANCELED, "injected cancellation");
+        context.cancellation().cancel(reason);
+        assertThatThrownBy(() -> new PhysicalPlanner(local)
+                        .prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot))
+                        .execute(context))
+                .isSameAs(reason);
     }
 
     List<String> explainAnalyze(String sql) {
