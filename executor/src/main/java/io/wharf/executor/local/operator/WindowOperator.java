@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import com.google.common.collect.Multimaps;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Execution;
@@ -11,11 +12,12 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.WindowCall;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Window functions. The rows come out in the order of the last call's window. */
+/** Window functions. The rows come out in the order of the last distinct window. */
 public record WindowOperator(Plan.Window plan, Operator input) implements Operator {
     /** Sorting a row costs about as much as scanning this many. */
     public static final int SORT_COST = 2;
@@ -24,7 +26,7 @@ public record WindowOperator(Plan.Window plan, Operator input) implements Operat
     public Rows execute(Execution execution) {
         Rows rows = input.execute(execution);
         WindowOrder order = null;
-        for (WindowCall call : plan.calls()) {
+        for (WindowCall call : groupCallsByWindow()) {
             if (order == null || !order.servesCall(call)) {
                 execution.chargeRows((long) SORT_COST * rows.getRowCount());
                 rows = RowOrder.sortRows(rows, WindowOrder.listSortKeys(call), Long.MAX_VALUE);
@@ -35,6 +37,12 @@ public record WindowOperator(Plan.Window plan, Operator input) implements Operat
                     Rows.of(List.of(call.symbol()), new RowBatch(List.of(values), rows.getRowCount())), rows);
         }
         return rows;
+    }
+
+    /** Equal windows must share one sort, because a second one could order their tied rows differently. */
+    private Collection<WindowCall> groupCallsByWindow() {
+        return Multimaps.index(plan.calls(), call -> List.of(call.partitionBy(), call.orderBy()))
+                .values();
     }
 
     public static boolean isSupported(WindowCall call) {
