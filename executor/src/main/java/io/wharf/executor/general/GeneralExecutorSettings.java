@@ -26,6 +26,9 @@ public record GeneralExecutorSettings(
     private static final long MIN_WORKER_HEAP_BYTES = 256L << 20;
     private static final long MIN_DEFAULT_MEMORY_BYTES = 512L << 20;
 
+    /** DuckDB's documented minimum. With less, joins and aggregates run out of memory, or spill many times their input. */
+    private static final long MIN_THREAD_BYTES = 125_000_000;
+
     /**
      * The limits of one worker process.
      *
@@ -74,13 +77,14 @@ public record GeneralExecutorSettings(
     public static GeneralExecutorSettings createDefault(
             Path fileDirectory, Path spillDirectory, int coreCount, long memoryBytes) {
         int heavyCount = Math.clamp(Math.min(coreCount / 2, memoryBytes / MIN_HEAVY_QUERY_BYTES), 2, 8);
+        long heavyBytes = memoryBytes - memoryBytes / 4;
         return new GeneralExecutorSettings(
                 fileDirectory,
                 spillDirectory,
                 new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 256, DelayLimits.INTERACTIVE),
                 new LaneSettings(
-                        coreCount,
-                        memoryBytes - memoryBytes / 4,
+                        Math.clamp(heavyBytes / MIN_THREAD_BYTES, Math.min(2, coreCount), coreCount),
+                        heavyBytes,
                         true,
                         heavyCount,
                         4 * heavyCount,
