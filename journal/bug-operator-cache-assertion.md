@@ -5,7 +5,7 @@
 **Cause.** DuckDB 2.0.0 collects small chunks in a cache, which fails an assertion if a column is a join's dictionary in only
 some of them.
 
-**Fix.** `enable_caching_operators` is off. DuckDB 2.0.1 has a fix, but we had no time to review its optimizer rules.
+**Fix.** `enable_caching_operators` is off. [DuckDB 2.0.1](duckdb-later-fixes.md) has a fix.
 
 **Cost.** Operators above a selective filter or join get smaller chunks, and recursive queries do not reuse their executors. It
 was not timed.

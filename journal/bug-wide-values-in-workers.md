@@ -13,8 +13,19 @@ ends the worker.
 
 **Cost.** A series of numerics or timestamps is stepped through twice. The results of a function for one chunk are limited to 1 GiB.
 
-**Still open.** If those results exceed DuckDB's memory limit, its exception is not caught, and the worker aborts. With a limit of 250 MiB, 27 of 27 exports of 1,500 rows of 256 kB did so.
-No fix was tried. `LargeIntermediateValuesTest.streamsWideRows` is expected to fail.
-
 **Test.** `LargeIntermediateValuesTest`, `WideRowTest.functionsReadWideValues`, and `wide_values.sql` of `DifferentialTest` for
 the offsets of each type.
+
+## Results beyond DuckDB's memory limit aborted the worker
+
+**Found by** `LargeIntermediateValuesTest.streamsWideRows`, on a quiet machine.
+
+**Cause.** The C functions that allocate a vector's strings and list elements throw at the memory limit, and a C++ exception cannot
+pass a Java frame. We first suspected a regression of 9f84f113, which disabled the operator cache. But at 768328be the light worker also aborted in 3 of 3
+exports. They succeeded all the same on a loaded machine, because the query had moved to the heavy worker.
+
+**Fix.** `VectorWriter` allocates through version 2 of the C API, which returns an error. The query moves from the light worker to the heavy one, and gets 53200 there.
+
+**Cost.** One more native call for each vector of long strings.
+
+**Test.** `VectorMemoryLimitTest`, and `streamsWideRows`.

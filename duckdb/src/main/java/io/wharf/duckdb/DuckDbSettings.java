@@ -46,6 +46,7 @@ public record DuckDbSettings(
                 SET GLOBAL TimeZone = 'UTC';
                 SET GLOBAL Calendar = 'gregorian';
                 SET GLOBAL parquet_metadata_cache = false;
+                SET GLOBAL parquet_use_page_index = false;
                 SET GLOBAL enable_external_file_cache = false;
                 SET GLOBAL checkpoint_threshold = '1TB';
                 SET GLOBAL temp_directory = %s;

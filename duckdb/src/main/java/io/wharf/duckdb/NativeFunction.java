@@ -68,8 +68,6 @@ enum NativeFunction {
     LIST_TYPE_CHILD_TYPE,
     LIST_VECTOR_GET_CHILD,
     LIST_VECTOR_GET_SIZE,
-    LIST_VECTOR_RESERVE,
-    LIST_VECTOR_SET_SIZE,
     OPEN_EXT,
     PENDING_ERROR,
     PENDING_PREPARED,
@@ -105,6 +103,11 @@ enum NativeFunction {
     TABLE_FUNCTION_SET_INIT,
     TABLE_FUNCTION_SET_NAME,
     TABLE_FUNCTION_SUPPORTS_PROJECTION_PUSHDOWN,
+    // At the memory limit, these return an error. Their equivalents in version 1 throw, which aborts the process.
+    V2_ARENA_ALLOCATE,
+    V2_VECTOR_GET_ARENA,
+    V2_VECTOR_SET_SIZE,
+
     VECTOR_ENSURE_VALIDITY_WRITABLE,
     VECTOR_GET_DATA,
     VECTOR_GET_VALIDITY,

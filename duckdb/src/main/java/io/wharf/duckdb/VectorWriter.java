@@ -2,9 +2,10 @@ package io.wharf.duckdb;
 
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_SIZE;
-import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_RESERVE;
-import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_SET_SIZE;
 import static io.wharf.duckdb.NativeFunction.STRUCT_VECTOR_GET_CHILD;
+import static io.wharf.duckdb.NativeFunction.V2_ARENA_ALLOCATE;
+import static io.wharf.duckdb.NativeFunction.V2_VECTOR_GET_ARENA;
+import static io.wharf.duckdb.NativeFunction.V2_VECTOR_SET_SIZE;
 import static io.wharf.duckdb.NativeFunction.VECTOR_ENSURE_VALIDITY_WRITABLE;
 import static io.wharf.duckdb.NativeFunction.VECTOR_GET_VALIDITY;
 import static io.wharf.duckdb.NativeFunction.isError;
@@ -13,7 +14,6 @@ import static io.wharf.duckdb.VectorLayout.BIG_ENDIAN_LONG_IN_BYTES;
 import static io.wharf.duckdb.VectorLayout.LONG_IN_BYTES;
 import static io.wharf.duckdb.VectorLayout.MAX_INLINE_STRING_LENGTH;
 import static io.wharf.duckdb.VectorLayout.WIDE_VALUE_BYTES;
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
@@ -34,10 +34,8 @@ import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.VectorBuilder;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -48,13 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies ranges of Java vectors into flat DuckDB vectors. */
 final class VectorWriter {
-
-    /** Copies a string from the Java heap into a vector's own string heap, without UTF-8 validation. */
-    private static final MethodHandle ASSIGN_STRING = NativeLibrary.linkFunction(
-            "duckdb_unsafe_vector_assign_string_element_len",
-            FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
-            Linker.Option.critical(true));
-
     /** Slightly less than the binary logarithm of 10. */
     private static final double BITS_PER_DIGIT = 3.32;
 
@@ -156,7 +147,7 @@ final class VectorWriter {
         byte[] bytes = source.getBytes();
         long data = VectorLayout.getValueAddress(vector, source.getType(), targetStart);
         long heapBase = hasLongString(offsets, start, count)
-                ? copyToStringHeap(vector, targetStart, data, bytes, offsets[start], offsets[start + count])
+                ? copyToStringHeap(vector, bytes, offsets[start], offsets[start + count])
                 : 0;
         for (int index = 0; index < count; index++) {
             int offset = offsets[start + index];
@@ -178,22 +169,26 @@ final class VectorWriter {
         return false;
     }
 
-    /**
-     * Copies all the strings in one call, as the temporary value of row {@code targetStart}, so that the rows can point into that copy.
-     * Returns the pointer that corresponds to {@code bytes[0]}.
-     */
-    private static long copyToStringHeap(
-            long vector, int targetStart, long data, byte[] bytes, int startOffset, int endOffset) {
-        try {
-            ASSIGN_STRING.invokeExact(
-                    vector,
-                    (long) targetStart,
-                    MemorySegment.ofArray(bytes).asSlice(startOffset),
-                    (long) endOffset - startOffset);
-        } catch (Throwable failure) {
-            throw NativeLibrary.convertFailure(failure);
+    /** Copies all the strings to one allocation of {@code vector}. Returns the pointer that corresponds to {@code bytes[0]}. */
+    private static long copyToStringHeap(long vector, byte[] bytes, int startOffset, int endOffset) {
+        int sizeBytes = endOffset - startOffset;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment output = arena.allocate(JAVA_LONG);
+            if (isError(V2_VECTOR_GET_ARENA.call(vector, output.address()))
+                    || isError(V2_ARENA_ALLOCATE.call(output.get(JAVA_LONG, 0), sizeBytes, output.address()))) {
+                throw createAllocationError();
+            }
+            long address = output.get(JAVA_LONG, 0);
+            MemorySegment.copy(bytes, startOffset, MEMORY, JAVA_BYTE, address, sizeBytes);
+            return address - startOffset;
         }
-        return MEMORY.get(JAVA_LONG_UNALIGNED, data + 8) - startOffset;
+    }
+
+    private static WharfException createAllocationError() {
+        return new WharfException(
+                SqlState.OUT_OF_MEMORY,
+                "the values of up to %d rows exceed the memory of the query worker"
+                        .formatted(NativeFunction.CHUNK_CAPACITY));
     }
 
     /** Returns {@code length} bytes, at most 8, padded with zeros. */
@@ -236,18 +231,11 @@ final class VectorWriter {
             }
             writeWideValue(data, index, (long) previousCount + firstElementIndex, elements.size() - firstElementIndex);
         }
-        long totalCount = (long) previousCount + elements.size();
-        if (isError(LIST_VECTOR_RESERVE.call(vector, totalCount))
-                || isError(LIST_VECTOR_SET_SIZE.call(vector, totalCount))) {
-            throw new WharfException(SqlState.OUT_OF_MEMORY, "cannot allocate " + totalCount + " array elements");
+        long elementVector = LIST_VECTOR_GET_CHILD.call(vector);
+        if (isError(V2_VECTOR_SET_SIZE.call(elementVector, (long) previousCount + elements.size()))) {
+            throw createAllocationError();
         }
-        writeRange(
-                LIST_VECTOR_GET_CHILD.call(vector),
-                previousCount,
-                elements.getType(),
-                elements.build(),
-                0,
-                elements.size());
+        writeRange(elementVector, previousCount, elements.getType(), elements.build(), 0, elements.size());
     }
 
     private static void writeUnconstrainedNumerics(

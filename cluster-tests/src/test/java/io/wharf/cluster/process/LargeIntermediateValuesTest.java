@@ -3,7 +3,6 @@ package io.wharf.cluster.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.CountingOutputStream;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -48,7 +47,6 @@ class LargeIntermediateValuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "terminated by signal 6")
     void streamsWideRows() throws SQLException, IOException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 CountingOutputStream output = new CountingOutputStream(OutputStream.nullOutputStream())) {

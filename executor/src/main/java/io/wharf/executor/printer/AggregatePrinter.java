@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,12 +66,26 @@ final class AggregatePrinter {
                             (finisherSorts ? template : insertModifiers(template, call)) + printFilter(call.filter()),
                             call)));
         }
+        String extraKey = aggregate.calls().isEmpty() ? "" : printExtraKey(aggregate.groupingSets(), aggregate.input());
         String groupBy =
                 aggregate.groupingSets().size() <= 1 && !aggregate.keys().isEmpty()
-                        ? ExpressionPrinter.printKeys(aggregate.keys())
-                        : printGroupingSets(aggregate.groupingSets());
+                        ? ExpressionPrinter.printKeys(aggregate.keys()) + extraKey
+                        : printGroupingSets(aggregate.groupingSets(), extraKey);
         return input.addClause(Clause.GROUP_BY, groupBy)
                 .addClause(Clause.SELECT, items.isEmpty() ? "count(*)" : String.join(", ", items));
+    }
+
+    /**
+     * Returns a constant key to append to each nonempty one of {@code sets}, or the empty string. If a single key is a
+     * dictionary in some chunks and a constant in others, DuckDB's aggregation writes to wrong addresses. No other printed
+     * expression equals the extra key, which is NULL in an empty set.
+     */
+    static String printExtraKey(List<List<Symbol>> sets, Plan input) {
+        return sets.stream()
+                        .anyMatch(set ->
+                                Set.copyOf(set).size() == 1 && !SymbolOrigins.isScannedColumn(set.getFirst(), input))
+                ? ", CAST(0 AS UTINYINT)"
+                : "";
     }
 
     SelectBlock printWindow(Plan.Window window, SelectBlock input) {
@@ -116,11 +131,11 @@ final class AggregatePrinter {
         }
     }
 
-    private static String printGroupingSets(List<List<Symbol>> sets) {
+    private static String printGroupingSets(List<List<Symbol>> sets, String extraKey) {
         return sets.size() <= 1
                 ? "()"
                 : sets.stream()
-                        .map(set -> "(" + ExpressionPrinter.printKeys(set) + ")")
+                        .map(set -> "(" + ExpressionPrinter.printKeys(set) + (set.isEmpty() ? "" : extraKey) + ")")
                         .collect(Collectors.joining(", ", "GROUPING SETS (", ")"));
     }
 

@@ -40,6 +40,7 @@ final class ExpressionPrinter {
     private static final int MAX_GUARD_LENGTH = 4000;
 
     private final PlanPrinter plans;
+    private final SymbolOrigins origins;
     private final CallPrinter calls;
     private final ComparisonPrinter comparisons;
     private final Map<Symbol, String> fragments = new HashMap<>();
@@ -53,7 +54,8 @@ final class ExpressionPrinter {
     private int volatileConditionCount;
     private int letDepth;
 
-    ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone) {
+    ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone, SymbolOrigins origins) {
+        this.origins = origins;
         this.plans = plans;
         this.calls = new CallPrinter(target, timeZone, this::printExpression);
         this.comparisons = new ComparisonPrinter(this, plans);
@@ -118,7 +120,7 @@ final class ExpressionPrinter {
             case Expression.Case conditional -> printCase(conditional);
             case Expression.Let let -> printLet(let);
             case Expression.LetValue _ -> "let" + letDepth;
-            case Expression.Coalesce coalesce -> printCoalesce(coalesce.operands());
+            case Expression.Coalesce coalesce -> guardConstantCoalesce(coalesce, printCoalesce(coalesce.operands()));
             case Expression.ArrayConstructor array ->
                 ConstantPrinter.printCast("list_value" + printList(array.elements()), array.type());
             case Expression.ScalarSubquery subquery -> printScalarSubquery(subquery.query());
@@ -250,6 +252,18 @@ final class ExpressionPrinter {
             return sql;
         }
         return "(CASE WHEN %1$s IS NULL THEN %2$s ELSE %1$s END)".formatted(firstSql, sql);
+    }
+
+    /**
+     * DuckDB evaluates a function of one dictionary column and constants once for each entry. It reads beyond the result of a
+     * constant COALESCE then, unless the function can fail, as one that contains a lambda can. A final NULL is from
+     * {@link OuterReferences}, whose columns never become constants.
+     */
+    private String guardConstantCoalesce(Expression.Coalesce coalesce, String sql) {
+        boolean isOuterReference = coalesce.operands().getLast().equals(new Expression.Constant(coalesce.type(), null));
+        return !isOuterReference && Expressions.isRepeatable(coalesce) && origins.mayBecomeConstant(coalesce)
+                ? "invoke(lambda result: result, " + sql + ")"
+                : sql;
     }
 
     private String printLet(Expression.Let let) {

@@ -41,9 +41,9 @@ public final class PlanPrinter {
     private final Multiset<Integer> scannedTableIds = HashMultiset.create();
     private int aliasCount;
 
-    private PlanPrinter(PrintTarget target, ZoneId timeZone) {
+    private PlanPrinter(PrintTarget target, ZoneId timeZone, SymbolOrigins origins) {
         this.target = target;
-        this.expressions = new ExpressionPrinter(this, target, timeZone);
+        this.expressions = new ExpressionPrinter(this, target, timeZone, origins);
         this.aggregates = new AggregatePrinter(expressions);
         this.seriesBlocks = new SeriesBlocks(expressions);
     }
@@ -52,7 +52,7 @@ public final class PlanPrinter {
     public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
         Plan plan = EvaluationBarriers.insertBarriers(
                 OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))));
-        PlanPrinter printer = new PlanPrinter(target, timeZone);
+        PlanPrinter printer = new PlanPrinter(target, timeZone, new SymbolOrigins(plan));
         Plans.forEachNode(plan, node -> {
             printer.usedSymbols.addAll(Plans.getReferencedSymbols(node));
             if (node instanceof Plan.CommonTableScan scan) {
@@ -298,7 +298,8 @@ public final class PlanPrinter {
     }
 
     private SelectBlock printDistinctOn(Plan.DistinctOn distinct) {
-        String keys = ExpressionPrinter.printKeys(distinct.keys());
+        String keys = ExpressionPrinter.printKeys(distinct.keys())
+                + AggregatePrinter.printExtraKey(List.of(distinct.keys()), distinct.input());
         SelectBlock block = createBlock("(" + printBlock(distinct.input()).printSql() + ")", List.of());
         String orderBy = distinct.orderBy().isEmpty() ? "" : " ORDER BY " + printOrderBy(distinct.orderBy());
         return createBlock(

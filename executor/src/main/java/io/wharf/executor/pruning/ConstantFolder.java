@@ -60,6 +60,7 @@ public final class ConstantFolder {
                     && !left.type().equals(SqlType.JSONB) ->
                 createBoolean(operator.acceptsOrder(Values.compareValues(left.value(), right.value())));
             case Expression.IsNull(Expression.Constant operand) -> createBoolean(operand.value() == null);
+            case Expression.Coalesce coalesce -> removeNullOperands(coalesce);
             // DuckDB raises the errors of some constant expressions while it plans, even in an unreachable branch.
             default -> foldConditional(expression);
         };
@@ -96,6 +97,12 @@ public final class ConstantFolder {
             }
         }
         return whens.isEmpty() ? otherwise : new Expression.Case(choice.type(), whens, otherwise);
+    }
+
+    private static Expression removeNullOperands(Expression.Coalesce coalesce) {
+        Expression nullConstant = new Expression.Constant(coalesce.type(), null);
+        List<Expression> operands = coalesce.operands().stream().filter(operand -> !operand.equals(nullConstant)).toList();
+        return operands.isEmpty() ? nullConstant : new Expression.Coalesce(coalesce.type(), operands);
     }
 
     private static Expression createBoolean(boolean value) {
