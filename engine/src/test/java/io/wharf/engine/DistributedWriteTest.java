@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -265,6 +266,24 @@ class DistributedWriteTest extends EngineTestBase {
         remote.execute(sql);
         assertThat(group.remoteQueryCount).hasPositiveValue();
         assertThat(remote.queryValue(SUMMARY)).isEqualTo(expected);
+    }
+
+    @Test
+    void storesFirstRowOfEachKeyOfAnArray() {
+        remote.execute("""
+                INSERT INTO target SELECT k, row_number() OVER () FROM unnest('{%s}'::int[]) k ON CONFLICT DO NOTHING""".formatted(IntStream.range(0, 12_000)
+                .mapToObj(index -> String.valueOf(-1 - index * 7 % 6000))
+                .collect(Collectors.joining(","))));
+        assertThat(remote.query("SELECT count(*), max(v) FROM target WHERE id < 0"))
+                .containsExactly("6000|6000");
+    }
+
+    @Test
+    void storesFirstRowOfEachKeyOfASeries() {
+        remote.execute(
+                "INSERT INTO target SELECT -1 - n * 7 % 30000, n FROM generate_series(1, 60000) n ON CONFLICT DO NOTHING");
+        assertThat(remote.query("SELECT count(*), max(v) FROM target WHERE id < 0"))
+                .containsExactly("30000|30000");
     }
 
     private void compareWithOneNode(String description, String sql) {

@@ -26,7 +26,7 @@ public final class OrderedJoins {
                 : plan;
     }
 
-    /** Returns whether an ORDER BY may decide the order of rows with equal keys in an ordered join of {@code plan}. */
+    /** Returns whether an ORDER BY, a VALUES list or a function may decide the order of rows with equal keys in an ordered join of {@code plan}. */
     public static boolean dependsOnSort(Plan plan) {
         return Plans.containsNode(plan, node -> needsOrder(node) && isSorted(((Plan.Join) node).left()));
     }
@@ -45,12 +45,11 @@ public final class OrderedJoins {
     }
 
     private static boolean isSorted(Plan plan) {
-        return switch (plan) {
-            case Plan.Sort _ -> true;
-            case Plan.Project _, Plan.PassThrough _ ->
-                isSorted(Plans.getInputs(plan).getFirst());
-            default -> false;
-        };
+        return Plans.containsNode(
+                plan,
+                node -> node instanceof Plan.Sort
+                        || node instanceof Plan.TableFunction
+                        || (node instanceof Plan.Values values && values.rows().size() > 1));
     }
 
     private static boolean hasUniqueKeys(Plan plan, Set<Symbol> keys) {
