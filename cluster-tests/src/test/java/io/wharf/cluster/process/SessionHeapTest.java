@@ -1,6 +1,7 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.io.Closer;
@@ -149,6 +150,13 @@ class SessionHeapTest {
     @Test
     void refusesExcessSavepoints() {
         expectRefusal(() -> repeatInBlock(10_000, "SAVEPOINT s; SET LOCAL a.b = 1;".repeat(50)));
+    }
+
+    @Test
+    void refusedSavepointHidesEarlierOneOfItsName() {
+        assertThatThrownBy(() -> repeatInBlock(10_000, "SAVEPOINT s; SET LOCAL a.b = 1;".repeat(50)))
+                .hasFieldOrPropertyWithValue("SQLState", "53000");
+        assertThatThrownBy(() -> repeatInBlock(1, "ROLLBACK TO s")).hasFieldOrPropertyWithValue("SQLState", "3B001");
     }
 
     @Test

@@ -46,6 +46,10 @@ public final class TransactionManager {
     private final List<Savepoint> savepoints = new ArrayList<>();
     private SessionSettings.State committedSettings;
     private @Nullable Transaction transaction;
+
+    /** The savepoint whose refusal has failed the block. A rollback to an earlier one of that name would undo more than the client intends. */
+    private @Nullable String refusedSavepointName;
+
     private volatile TransactionStatus status = TransactionStatus.IDLE;
 
     public TransactionManager(
@@ -137,7 +141,9 @@ public final class TransactionManager {
         if (savepoints.size() < GUARANTEED_SAVEPOINT_COUNT && sizeBytes < GUARANTEED_SAVEPOINT_BYTES) {
             memory.getStateAccount().addBytes(sizeBytes);
         } else {
+            refusedSavepointName = name;
             memory.getStateAccount().acquireBytes(sizeBytes);
+            refusedSavepointName = null;
         }
         current.saveChanges();
         savepoints.add(new Savepoint(
@@ -153,7 +159,16 @@ public final class TransactionManager {
 
     public void rollbackToSavepoint(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
+        if (name.equals(refusedSavepointName)) {
+            throw new WharfException(
+                            SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+                            "savepoint \"%s\" was not created, because the node's savepoints exceed their heap limit"
+                                    .formatted(name))
+                    .withHint(
+                            "Roll back the transaction, and release savepoints that are no longer needed. In pgjdbc, set cleanupSavepoints=true.");
+        }
         removeSavepoints(findSavepointIndex(name) + 1);
+        refusedSavepointName = null;
         Savepoint savepoint = savepoints.getLast();
         savepoint.rollbackAction().run();
         status = TransactionStatus.IN_TRANSACTION;
@@ -213,6 +228,7 @@ public final class TransactionManager {
             transaction = null;
             status = TransactionStatus.IDLE;
             removeSavepoints(0);
+            refusedSavepointName = null;
             if (committed) {
                 settings.commitChanges();
                 committedSettings = settings.getState();
