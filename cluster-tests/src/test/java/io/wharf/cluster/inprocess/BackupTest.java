@@ -8,6 +8,8 @@ import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.PendingPolicy;
+import io.wharf.catalog.Role;
+import io.wharf.catalog.ScramVerifier;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.ManifestLog;
@@ -23,6 +25,7 @@ import io.wharf.table.Workspace;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +135,60 @@ class BackupTest extends InProcessCluster {
                     Workspace::rebase);
         }
         assertThat(writeBackup(source).policy()).isEqualTo(pending.policy());
+    }
+
+    @Test
+    void holdsWholeQueryStringsThatCommitAfterEachSnapshot() throws IOException {
+        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
+        AtomicInteger stringCount = new AtomicInteger();
+        BackupManifest manifest;
+        try (InProcessEngine engine = new InProcessEngine(owner)) {
+            source.injectAlways(Operation.LIST, "/counters/", request -> {
+                engine.executeString(
+                        DATABASE,
+                        "CREATE ROLE r%1$d; ALTER DATABASE %2$s SET history_retention = '%1$d h'; CREATE SCHEMA s%1$d"
+                                .formatted(stringCount.incrementAndGet(), DATABASE));
+                return request.get();
+            });
+            manifest = writeBackup(source);
+        }
+        int createdSchemaCount = countRestoredSchemas() - 1;
+        assertThat(createdSchemaCount).isPositive();
+        assertThat(manifest.policy().roles()).hasSize(1 + createdSchemaCount);
+        assertThat(getRetentionHours(manifest)).isEqualTo(createdSchemaCount);
+    }
+
+    @Test
+    void holdsTheSettingOfAQueryStringThatCommitsAfterTheRootIsRead() throws IOException {
+        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
+        try (InProcessEngine engine = new InProcessEngine(owner)) {
+            engine.executeString(DATABASE, "ALTER DATABASE %s SET history_retention = '1 h'".formatted(DATABASE));
+            source.injectOnce(Operation.READ, "/root", request -> {
+                Object root = request.get();
+                engine.executeString(
+                        DATABASE,
+                        "ALTER DATABASE %s SET history_retention = '2 h'; CREATE SCHEMA s".formatted(DATABASE));
+                return root;
+            });
+            assertThat(getRetentionHours(writeBackup(source))).isEqualTo(2);
+        }
+        assertThat(countRestoredSchemas()).isEqualTo(2);
+    }
+
+    private static long getRetentionHours(BackupManifest manifest) {
+        return Objects.requireNonNull(manifest.databases().getFirst().root().history())
+                .getDuration()
+                .toHours();
+    }
+
+    private int countRestoredSchemas() throws IOException {
+        ObjectStore restored = restoreNewestBackup();
+        return StorageVerifier.replayWholeLog(
+                        new ManifestLog(restored, counters.database.getId()), createTableStorage(restored))
+                .state()
+                .getCatalog()
+                .getSchemaNames()
+                .size();
     }
 
     @Test

@@ -133,6 +133,18 @@ class DatabaseSettingFaultTest extends InProcessCluster {
         assertThat(catalog.findRole("first").orElseThrow().canLogin()).isFalse();
     }
 
+    @Test
+    void committedRoleChangeSurvivesTheDropOfItsDatabase() {
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> request.get());
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> {
+            otherNode.service.dropDatabase("a");
+            engines.computeIfAbsent(otherNode, InProcessEngine::new).executeString("b", "CREATE ROLE second");
+            return request.get();
+        });
+        executeString(node, "CREATE ROLE first; CREATE SCHEMA s");
+        assertThat(catalog.readAccessPolicy().roles()).containsKeys("first", "second");
+    }
+
     private void assertOutcomeUnknown(String sql) {
         assertFailsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> executeString(node, sql));
     }

@@ -263,7 +263,19 @@ final class SessionState implements TransactionManager.Listener {
             }
             throw e;
         }
-        commitToSharedCatalog(() -> services.policies().finishPolicy(pending, true));
+        commitToSharedCatalog(() -> {
+            services.policies().finishPolicy(pending, true);
+            if (wasDiscardedByDrop(pending)) {
+                policies.commitChanges();
+            }
+        });
+    }
+
+    /** Other nodes discard the pending policy of a dropped database, whose decision they cannot read. */
+    private boolean wasDiscardedByDrop(PendingPolicy pending) {
+        return !services.policies().getPolicy().recentChangeIds().contains(pending.id())
+                && services.catalog().readTopology().getLiveDatabases().stream()
+                        .noneMatch(record -> record.id().equals(pending.databaseId()));
     }
 
     private void discardPolicy(PendingPolicy pending) {

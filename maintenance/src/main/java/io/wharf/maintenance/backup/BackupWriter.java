@@ -1,5 +1,6 @@
 package io.wharf.maintenance.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
@@ -9,10 +10,12 @@ import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Checkpoints;
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
@@ -38,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one backup. It only reads the cluster, and pins nothing: if the collector overtakes it, it continues from a newer
@@ -46,6 +50,12 @@ import java.util.stream.Stream;
 public final class BackupWriter {
     private static final int MAX_PASS_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final Duration STABLE_CATALOG_TIMEOUT = Duration.ofSeconds(30);
+
+    private record DatabaseSettings(
+            String groupName, @Nullable Duration retention) {}
+
+    private record CatalogSnapshot(AccessPolicy policy, Map<String, DatabaseSettings> settingsByDatabaseId) {}
 
     private final ObjectStore store;
     private final TableStorage tableStorage;
@@ -86,6 +96,13 @@ public final class BackupWriter {
             }
             policy = catalog.readAccessPolicy();
         } while (!policy.equals(earlierPolicy) && ++passCount < MAX_PASS_COUNT);
+        if (!policy.equals(earlierPolicy)) {
+            decisionIds.addAll(earlierPolicy.recentChangeIds());
+            CatalogSnapshot snapshot = readStableCatalog(
+                    catalog, databases.stream().map(BackupManifest.Database::id).collect(Collectors.toSet()));
+            policy = snapshot.policy();
+            databases.replaceAll(copy -> alignWithCatalog(copy, snapshot));
+        }
         // DROP DATABASE changes the topology first, so the policy has the access list of each database that is still
         // live.
         Set<String> liveIds = catalog.readTopology().getLiveDatabases().stream()
@@ -104,6 +121,83 @@ public final class BackupWriter {
         index.checkCluster(identity, topology);
         index.writeManifest(manifest);
         return manifest;
+    }
+
+    /** Returns a policy, and settings that were the same before and after it was read. */
+    private CatalogSnapshot readStableCatalog(Catalog catalog, Set<String> databaseIds) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        do {
+            Map<String, DatabaseSettings> settings = readSettings(catalog, databaseIds);
+            AccessPolicy policy = catalog.readAccessPolicy();
+            if (settings.equals(readSettings(catalog, databaseIds))) {
+                return new CatalogSnapshot(policy, settings);
+            }
+        } while (stopwatch.elapsed().compareTo(STABLE_CATALOG_TIMEOUT) < 0);
+        throw new WharfException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the settings of databases changed continuously for %d s"
+                        .formatted(STABLE_CATALOG_TIMEOUT.toSeconds()));
+    }
+
+    /** Omits dropped databases. */
+    private Map<String, DatabaseSettings> readSettings(Catalog catalog, Set<String> databaseIds) {
+        return catalog.readTopology().getLiveDatabases().stream()
+                .filter(database -> databaseIds.contains(database.id()))
+                .collect(Collectors.toMap(
+                        DatabaseRecord::id,
+                        database -> getSettings(database, new ManifestLog(store, database.id()).readRoot())));
+    }
+
+    private static DatabaseSettings getSettings(DatabaseRecord database, LogRoot root) {
+        HistoryRetention history = root.history();
+        return new DatabaseSettings(database.preferredGroup(), history == null ? null : history.getDuration());
+    }
+
+    /** Gives {@code copy} the settings of the later {@code snapshot}, and the commits whose changes of roles that has. */
+    private BackupManifest.Database alignWithCatalog(BackupManifest.Database copy, CatalogSnapshot snapshot) {
+        DatabaseSettings settings = snapshot.settingsByDatabaseId().get(copy.id());
+        if (settings == null) {
+            return copy;
+        }
+        ManifestLog log = new ManifestLog(store, copy.id());
+        return snapshot.policy()
+                .findLastDecisionId(copy.id())
+                .filter(decisionId -> !decisionIds.contains(decisionId))
+                .flatMap(decisionId -> findDecisionVersion(log, copy.version(), decisionId))
+                .map(version -> copySnapshot(
+                        copy.id(),
+                        copy.name(),
+                        settings,
+                        log,
+                        new HistoryReader(log, tableStorage).readVersion(version)))
+                .orElseGet(() -> new BackupManifest.Database(
+                        copy.id(),
+                        copy.name(),
+                        settings.groupName(),
+                        copy.version(),
+                        copy.epoch(),
+                        copy.root().withRetention(settings.retention()),
+                        copy.objects()));
+    }
+
+    /** Returns empty unless a version after {@code afterVersion} records {@code decisionId}. */
+    private static Optional<Long> findDecisionVersion(ManifestLog log, long afterVersion, String decisionId) {
+        Optional<StoredEntry> entry = log.readEntry(afterVersion + 1);
+        while (entry.isPresent()
+                && entry.get().parseChanges().stream()
+                        .flatMap(changes -> changes.getSchemaChangesList().stream())
+                        .noneMatch(change -> change.getReplaceAccessList()
+                                .getReplacement()
+                                .getOwner()
+                                .equals(decisionId))) {
+            entry = log.readEntry(entry.get().getVersion() + 1);
+        }
+        if (log.readRoot().mayHaveTrimmed(afterVersion + 1)) {
+            throw new WharfException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "log entry %s was collected during the backup".formatted(log.getEntryKey(afterVersion + 1)));
+        }
+        return entry.map(StoredEntry::getVersion);
     }
 
     /** Adds the access lists that have moved from the policy to a database's log, perhaps after its snapshot. The log's take precedence. */
@@ -131,7 +225,8 @@ public final class BackupWriter {
                 return Optional.of(StorageVerifier.replayWholeLog(log, tableStorage))
                         .filter(head -> !head.isDropped())
                         .map(head -> {
-                            BackupManifest.Database copy = copySnapshot(database, log, root, head);
+                            BackupManifest.Database copy = copySnapshot(
+                                    database.id(), database.name(), getSettings(database, root), log, head);
                             Optional.ofNullable(PendingPolicy.findDecisionId(
                                             head.state().getCatalog()))
                                     .ifPresent(decisionIds::add);
@@ -149,7 +244,8 @@ public final class BackupWriter {
         return log.readRoot().mayHaveTrimmed(root.checkpointVersion() + 1);
     }
 
-    private BackupManifest.Database copySnapshot(DatabaseRecord database, ManifestLog log, LogRoot root, LogHead head) {
+    private BackupManifest.Database copySnapshot(
+            String databaseId, String databaseName, DatabaseSettings settings, ManifestLog log, LogHead head) {
         long version = head.getVersion();
         List<Copy> objects = Collections.synchronizedList(new ArrayList<>());
         // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
@@ -169,17 +265,10 @@ public final class BackupWriter {
                         .toList(),
                 this::copyCounter));
         objects.addAll(Transfers.runTransfers(Set.copyOf(head.state().listObjects()), this::copySharedObject));
-        HistoryRetention history = root.history();
-        LogRoot copiedRoot = new LogRoot(version, checkpointKey, version, version, false, null)
-                .withRetention(history == null ? null : Duration.ofSeconds(history.seconds()));
+        LogRoot copiedRoot =
+                new LogRoot(version, checkpointKey, version, version, false, null).withRetention(settings.retention());
         return new BackupManifest.Database(
-                database.id(),
-                database.name(),
-                database.preferredGroup(),
-                head.getVersion(),
-                head.epoch(),
-                copiedRoot,
-                objects);
+                databaseId, databaseName, settings.groupName(), head.getVersion(), head.epoch(), copiedRoot, objects);
     }
 
     private Copy copySharedObject(ObjectReference reference, Path file) throws IOException {
