@@ -9,7 +9,9 @@
 
 **Fix.** The parser resolves abbreviations first. The statements skip a definition that was already invalid. A type change that rewrites rows still needs valid checks.
 
-**Not changed.** The other definitions that fail now are errors in PostgreSQL too, such as `to_date('20241', 'YYYYMMDD')`, or could give wrong answers: the ordering of `jsonb`,
+A model-run tester of upgrades from 72a5b8e then found that `FROM (t)` and a pattern that starts with `^(?i)` failed. Stored text may have both again.
+
+**Not changed.** The other definitions that fail now are errors in PostgreSQL too, such as `to_date('20241', 'YYYYMMDD')`, flags inside a pattern and an untaken `ELSE 1 / 0`, or could give wrong answers: the ordering of `jsonb`,
 `[[=m=]]` in a pattern, and a non-ASCII `"char"`.
 
 **Cost.** None.

@@ -14,6 +14,7 @@ final class LegacyPatterns {
     private static final String ESCAPE = "\\\\(?:x\\p{XDigit}++|0[0-7]{0,2}|.)";
     private static final Pattern BRACED_ESCAPE =
             Pattern.compile("\\\\(?:x\\{0*(?<code>\\p{XDigit}{1,5})}|.)", Pattern.DOTALL);
+    private static final Pattern FLAGS_AFTER_ANCHOR = Pattern.compile("^\\^(\\(\\?[is]++\\))");
     private static final Pattern BRACKET_ELEMENT =
             Pattern.compile("(?<class>\\[:\\w+:]|\\\\[dDsSwW])|" + ESCAPE + "|.", Pattern.DOTALL);
     private static final Pattern TOKEN = Pattern.compile(
@@ -24,7 +25,9 @@ final class LegacyPatterns {
     private LegacyPatterns() {}
 
     static String convertPattern(String legacyPattern) {
-        String pattern = BRACED_ESCAPE.matcher(legacyPattern).replaceAll(LegacyPatterns::convertEscape);
+        String pattern = BRACED_ESCAPE
+                .matcher(FLAGS_AFTER_ANCHOR.matcher(legacyPattern).replaceFirst("$1^"))
+                .replaceAll(LegacyPatterns::convertEscape);
         StringBuilder result = new StringBuilder();
         ArrayDeque<Integer> groupStarts = new ArrayDeque<>();
         int atomStart = 0;

@@ -100,7 +100,7 @@ final class FromParser {
             TableSyntax join = tokens.parseParenthesized(() -> {
                 TableSyntax table = parseTable();
                 if (!(table instanceof TableSyntax.JoinedTable)) {
-                    throw tokens.createSyntaxError();
+                    tokens.rejectLegacySyntax();
                 }
                 return table;
             });

@@ -9,6 +9,7 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -76,9 +77,25 @@ class StoredDefinitionTest {
         assertThat(altered.checks()).extracting(CheckConstraint::sql).containsExactly(expectedCheck);
     }
 
+    @Test
+    void keepsFlagsAfterAnAnchor() {
+        assertThat(bindStoredQuery("SELECT current_user ~ '^(?i)[a-z]+$'"))
+                .isEqualTo(bindStoredQuery("SELECT current_user ~ '(?i)^[a-z]+$'"));
+    }
+
+    @Test
+    void keepsParenthesesAroundOneTable() {
+        assertThat(bindStoredQuery("SELECT * FROM (generate_series(1, 2))"))
+                .isEqualTo(bindStoredQuery("SELECT * FROM generate_series(1, 2)"));
+    }
+
     private static Command bindStoredLiteral(String type, String text) {
+        return bindStoredQuery("SELECT '%s'::%s".formatted(text, type));
+    }
+
+    private static Command bindStoredQuery(String sql) {
         TestCatalog stored = new TestCatalog("");
-        stored.storeView("v", "SELECT '%s'::%s".formatted(text, type));
+        stored.storeView("v", sql);
         return stored.bindStatement("TABLE v").command();
     }
 }
