@@ -15,9 +15,7 @@ admitted whole, and its updates took up to 35 s. Another group's commits took at
 **Failed attempts.** With only key searches admitted, updates waited for rows instead, for up to 18 s. With separate admissions for keys and rows, updates were refused
 after 25 s of work.
 
-**Still open.** A new node with too little CPU for its dashboards can stay overloaded while the load lasts. With 4 configured processors on 1 shared core, it fell to 3 answers a second,
-and refused with 53000. Thread dumps show direct scans where a warm node uses summaries. The probable cause is that a summary is only worth building for a frequent query, and
-refused queries do not count. No fix was tried.
+These runs also showed that [a new node could stay overloaded](bug-new-node-stays-overloaded.md).
 
 **Cost.** A cold node can now refuse key lookups and writes if over 16 of them have each taken over 1 s for 2 s.
 

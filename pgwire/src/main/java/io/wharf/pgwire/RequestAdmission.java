@@ -18,6 +18,8 @@ final class RequestAdmission {
     /** A longer message is refused before it is parsed. */
     private static final int MAX_PARSED_MESSAGE_BYTES = 4096;
 
+    private static final int MAX_BACKOFF_FACTOR = 4;
+
     private final SessionThread thread;
     private long transactionStartNanos;
     private long queueDelayNanos;
@@ -27,6 +29,8 @@ final class RequestAdmission {
     private boolean hasExecute;
     private boolean refusedCheaply;
     private long retryAtNanos = System.nanoTime();
+    /** Multiplies the hint. At a fixed interval, refusing a thousand connections would leave a core no time for admitted work. */
+    private int backoffFactor = 1;
 
     RequestAdmission(SessionThread thread) {
         this.thread = thread;
@@ -83,6 +87,7 @@ final class RequestAdmission {
             throw refuseTransaction();
         }
         hasStarted = true;
+        backoffFactor = 1;
     }
 
     /**
@@ -93,14 +98,17 @@ final class RequestAdmission {
         if (error.getRetryAfter().isPositive()) {
             if (!(refusedCheaply && thread.tryAcquireRefusalCredit())) {
                 Uninterruptibles.sleepUninterruptibly(retryAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                backoffFactor = refusedCheaply ? Math.min(2 * backoffFactor, MAX_BACKOFF_FACTOR) : 1;
             }
             retryAtNanos = System.nanoTime() + error.getRetryAfter().toNanos();
         }
         refusedCheaply = false;
     }
 
-    private WharfException refuseTransaction() {
+    WharfException refuseTransaction() {
         refusedCheaply = true;
-        return thread.createRefusal();
+        WharfException refusal = thread.createRefusal();
+        return WharfException.createOverloaded(
+                String.valueOf(refusal.getMessage()), refusal.getRetryAfter().multipliedBy(backoffFactor));
     }
 }

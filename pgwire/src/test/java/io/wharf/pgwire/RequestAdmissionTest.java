@@ -6,9 +6,31 @@ import io.wharf.common.WharfException;
 import io.wharf.common.admission.SessionScheduler;
 import io.wharf.common.admission.SessionThread;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestAdmissionTest {
+    @Test
+    void doublesTheHintOfConsecutiveDelayedRefusalsUntilAStatementIsAdmitted() {
+        SessionThread thread = new SessionThread(SessionScheduler.getShared());
+        RequestAdmission admission = new RequestAdmission(thread);
+        List<Long> hintMillis = new ArrayList<>();
+        while (hintMillis.size() < 3) {
+            // Other tests leave credits, with which a refusal is not delayed.
+            if (!thread.tryAcquireRefusalCredit()) {
+                WharfException refusal = admission.refuseTransaction();
+                admission.paceError(refusal);
+                hintMillis.add(refusal.getRetryAfter().toMillis());
+            }
+        }
+        assertThat(hintMillis).containsExactly(500L, 1000L, 2000L);
+        assertThat(admission.refuseTransaction().getHint()).isEqualTo("retry_after_ms=2000");
+
+        admission.admitStatement("SELECT admitted()");
+        assertThat(admission.refuseTransaction().getHint()).isEqualTo("retry_after_ms=500");
+    }
+
     @Test
     void delaysARefusalUntilThePreviousHintHasElapsed() {
         RequestAdmission admission = new RequestAdmission(new SessionThread(SessionScheduler.getShared()));
