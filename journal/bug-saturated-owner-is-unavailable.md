@@ -12,8 +12,16 @@ Point writes leave their queue once the owner has failed to decide a commit.
 With 700 clients and an owner on one shared core, two thirds of the remaining 57P03 errors arose while successors took over from that slow owner. A watcher now
 reads the logs before it evicts an owner for slow writes.
 
-**Still open.** In that run the owner also missed its heartbeats, and its storage requests timed out. Others cannot tell that from a pause, during which writes must get 57P03 within 1 s.
-Longer timeouts would make those writes wait instead.
+**No safe fix for the rest.** An owner that gets no CPU for a second misses its ping, and writes get 57P03. A write to a paused or cut-off owner must get 57P03 within that same second.
+Until then, the writer observes the same in each pair below, so any rule gives the wrong code for one of the two.
+
+| Evidence | Lack of CPU | Fault with the same evidence |
+|---|---|---|
+| No ping response and no heartbeat, but the kernel accepts connections | No thread is scheduled | A paused process |
+| No ping response, while heartbeats continue or the log grows | The RPC thread is not scheduled | A link that drops packets, as in `FailoverTest.refusesWritesToASilentOwnerWithoutSendingThem` |
+| Earlier responses were late, or reported a high load | It continues | A busy owner that then fails, or a second pause |
+
+A longer ping timeout would queue writes while no owner works. Both codes mean that the write was not applied, and should be retried.
 
 **Cost.** Point writes that have waited for 0.1 s are not combined while a commit is undecided.
 
