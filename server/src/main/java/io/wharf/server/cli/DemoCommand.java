@@ -20,9 +20,13 @@ final class DemoCommand implements Callable<Integer> {
     /** The full reference load is sized for this many cores, the load generator's included. */
     private static final int FULL_LOAD_CORE_COUNT = 16;
 
+    /** The heartbeats, compilers and scans of the cluster's processes take this many cores at any load. */
+    private static final double FIXED_CORE_COUNT = 1.25;
+
     /** With fewer cores, the optimizing compilers of nine JVMs take a third of the CPU for the whole of so short a run. */
     private static final int MIN_OPTIMIZING_CORE_COUNT = 8;
 
+    private static final double MIN_LOAD_FRACTION = 0.01;
     private static final int FULL_ROW_COUNT = 10_000_000;
     private static final int FULL_MERGE_ROW_COUNT = 500_000;
     private static final int FULL_CONNECTION_COUNT = 2000;
@@ -52,7 +56,7 @@ final class DemoCommand implements Callable<Integer> {
             System.out.println("It keeps running until: " + stopCommand);
         }
 
-        double fraction = Math.min(1, (double) coreCount / FULL_LOAD_CORE_COUNT);
+        double fraction = computeLoadFraction(coreCount);
         System.out.printf(
                 "Running %.0f%% of the reference load, for %d cores: ingest and dashboards on one table, while another group merges into it.%n",
                 fraction * 100, coreCount);
@@ -86,6 +90,11 @@ final class DemoCommand implements Callable<Integer> {
             System.out.println("Stop it with:\n  " + stopCommand);
         }
         return exitCode;
+    }
+
+    static double computeLoadFraction(int coreCount) {
+        return Math.clamp(
+                (coreCount - FIXED_CORE_COUNT) / (FULL_LOAD_CORE_COUNT - FIXED_CORE_COUNT), MIN_LOAD_FRACTION, 1);
     }
 
     private static Path writeSmallMachineConfiguration() throws IOException {

@@ -36,6 +36,9 @@ final class NodeLauncher {
 
     private static final List<String> THROUGHPUT_OPTIONS = List.of("-XX:-UseZGC", "-XX:+UseG1GC");
 
+    /** With fewer cores, the optimizing compilers of ten JVMs leave too little CPU for even a light load. */
+    private static final int MIN_OPTIMIZING_CORE_COUNT = 4;
+
     private final ClusterDirectory directory;
     private final ClusterLayout layout;
     private final Configuration configuration;
@@ -153,9 +156,14 @@ final class NodeLauncher {
                 "-Djava.io.tmpdir=" + temporaryDirectory));
         arguments.addAll(readNodeOptions());
         arguments.addAll(group.lowPause() ? List.of() : THROUGHPUT_OPTIONS);
+        arguments.addAll(listCompilerOptions(Runtime.getRuntime().availableProcessors()));
         arguments.addAll(group.javaOptions());
         arguments.add(MAIN_CLASS);
         return arguments;
+    }
+
+    static List<String> listCompilerOptions(int coreCount) {
+        return coreCount < MIN_OPTIMIZING_CORE_COUNT ? List.of("-XX:TieredStopAtLevel=1") : List.of();
     }
 
     private static List<String> readNodeOptions() throws IOException {
