@@ -3,6 +3,8 @@ package io.wharf.commit.node;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
+import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.OptionalLong;
 
@@ -67,14 +69,22 @@ public final class WriteProbe {
             long probeNanos = startProbe();
             try {
                 probeNanos = measureProbeNanos();
+            } catch (StoreFullException _) {
+                // No later probe could correct a slow result while storage stays full.
+                probeNanos = 0;
             } finally {
                 finishProbe(probeNanos);
             }
         }
     }
 
+    /** Returns false if the probe fails, which must not keep the caller from checking other nodes. */
     boolean isFasterThan(long peerNanos) {
-        return measureProbeNanos() * MIN_SPEEDUP < peerNanos;
+        try {
+            return measureProbeNanos() * MIN_SPEEDUP < peerNanos;
+        } catch (StoreUnavailableException _) {
+            return false;
+        }
     }
 
     /** Returns the duration of the previous probe, which stays valid if this one fails. */

@@ -3,8 +3,12 @@ package io.wharf.commit.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class WriteProbeTest {
@@ -37,5 +41,31 @@ class WriteProbeTest {
 
         nowNanos += Duration.ofSeconds(3).toNanos();
         assertThat(probe.getSlowWriteNanos()).isGreaterThanOrEqualTo(PROBE_DURATION.toNanos());
+    }
+
+    @Test
+    void fullStorageMakesNoNodeSlowOrFast() {
+        AtomicBoolean isFull = new AtomicBoolean();
+        ObjectStore store = Reflection.newProxy(ObjectStore.class, (_, _, _) -> {
+            if (isFull.get()) {
+                throw new StoreFullException("probe");
+            }
+            nowNanos += PROBE_DURATION.toNanos();
+            return "etag";
+        });
+        WriteProbe fillingProbe = new WriteProbe(store, new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos;
+            }
+        });
+        fillingProbe.timeHeartbeat(() -> {});
+        fillingProbe.probeIfSlow(true);
+        assertThat(fillingProbe.getSlowWriteNanos()).isPositive();
+
+        isFull.set(true);
+        assertThat(fillingProbe.isFasterThan(Long.MAX_VALUE)).isFalse();
+        fillingProbe.probeIfSlow(false);
+        assertThat(fillingProbe.getSlowWriteNanos()).isZero();
     }
 }
