@@ -72,6 +72,26 @@ class InterruptedCommandTest {
         }
     }
 
+    @Test
+    void commandsWorkBesideAFailedStorageDisk(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.executeSql("ingest-0", "CREATE TABLE orders AS SELECT 7 AS id");
+            cluster.killNode("storage-1");
+            // Reading a directory is an I/O error, also for root.
+            for (String fileName : List.of("node.lock", "spawned.pid")) {
+                Path file = cluster.getDirectory().resolve("storage-1", fileName);
+                Files.delete(file);
+                Files.createDirectory(file);
+            }
+
+            assertThat(cluster.readStatus().get("databases").findValuesAsText("name"))
+                    .containsExactly("wharf");
+            cluster.runWharf("cluster", "stop");
+            assertThatThrownBy(() -> cluster.runWharf("cluster", "start")).hasMessageContaining("keep running");
+            assertThat(cluster.queryLong("ingest-0", "TABLE orders")).isEqualTo(7);
+        }
+    }
+
     private static List<ProcessHandle> findProcesses(Path argument) {
         return ProcessHandle.allProcesses()
                 .filter(process -> process.info().commandLine().orElse("").contains(argument.toString()))

@@ -118,8 +118,12 @@ final class NodeLauncher {
 
     private Process spawnNode(LocalNode node) throws IOException {
         // Native libraries are unpacked here, and a killed process leaves them behind.
-        Path temporaryDirectory = Directories.resetDirectory(
-                directory.getNodeDirectory(node).path().resolve("tmp"));
+        Path temporaryDirectory = directory.getNodeDirectory(node).path().resolve("tmp");
+        try {
+            var _ = Directories.resetDirectory(temporaryDirectory);
+        } catch (IOException _) {
+            // On a failed disk the node exits with the cause, and the other nodes still start.
+        }
         MoreFiles.createParentDirectories(directory.getLogFile(node));
 
         List<String> command = new ArrayList<>();

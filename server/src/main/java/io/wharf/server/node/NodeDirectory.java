@@ -7,17 +7,21 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directory of one node. The running process holds a lock in it, which keeps a second process out and, unlike a
  * process id, cannot outlive the process.
  */
 public record NodeDirectory(Path path) {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeDirectory.class);
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
 
     /** Marks the directory as used by this process until the result is closed. */
@@ -51,6 +55,18 @@ public record NodeDirectory(Path path) {
 
     /** Returns the process that holds the directory, or is about to. Must not be called by that process. */
     public Optional<ProcessHandle> findProcess() throws IOException {
+        try {
+            return readProcess();
+        } catch (AccessDeniedException e) {
+            throw e;
+        } catch (IOException e) {
+            // One failed disk must not disable the commands for the other nodes.
+            LOG.warn("cannot read {}, so its node counts as stopped: {}", path, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private Optional<ProcessHandle> readProcess() throws IOException {
         Optional<ProcessHandle> holder = findLockHolder();
         if (holder.isPresent() || !Files.exists(getSpawnFile())) {
             return holder;
