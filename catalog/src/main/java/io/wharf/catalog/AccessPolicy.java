@@ -66,36 +66,27 @@ public record AccessPolicy(
                 .toList());
     }
 
+    /** Returns whether a retention of {@code databaseId} may have committed, and be missing from its log root. */
+    public boolean mayExtendRetention(String databaseId) {
+        return unappliedSettings.stream()
+                        .anyMatch(setting ->
+                                setting.databaseId().equals(databaseId) && setting.retentionSeconds() != null)
+                || (pendingPolicy != null && pendingPolicy.policy().mayExtendRetention(databaseId));
+    }
+
     public AccessPolicy removeSetting(DatabaseSetting setting) {
         return withSettings(unappliedSettings.stream()
                 .filter(other -> !other.equals(setting))
                 .toList());
     }
 
-    /** Returns the id of the last applied {@link PendingPolicy} of {@code databaseId}, if that is recent. */
-    public Optional<String> findLastDecisionId(String databaseId) {
-        return recentChangeIds.stream()
-                .filter(id -> PendingPolicy.isDecidedBy(id, databaseId))
-                .findFirst();
-    }
-
-    /** It replaces the database's earlier decision, so that one busy database does not displace those of the others. */
-    public AccessPolicy recordDecision(String decisionId, String databaseId) {
-        return prependChange(
-                decisionId, recentChangeIds.stream().filter(id -> !PendingPolicy.isDecidedBy(id, databaseId)));
-    }
-
     public AccessPolicy recordChange(String changeId) {
-        return prependChange(changeId, recentChangeIds.stream());
-    }
-
-    private AccessPolicy prependChange(String changeId, Stream<String> earlierIds) {
         return new AccessPolicy(
                 roles,
                 accessLists,
                 pendingPolicy,
                 unappliedSettings,
-                Stream.concat(Stream.of(changeId), earlierIds)
+                Stream.concat(Stream.of(changeId), recentChangeIds.stream())
                         .limit(MAX_RECENT_CHANGE_COUNT)
                         .toList());
     }

@@ -5,7 +5,6 @@ import io.wharf.data.AccessList;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +34,5 @@ public record PendingPolicy(
     /** Returns the policy that replaces {@code stored} once the transaction has committed. */
     public AccessPolicy applyToPolicy(AccessPolicy stored) {
         return policy.withSettings(stored.unappliedSettings()).addSettings(policy.unappliedSettings());
-    }
-
-    /** Returns a new id, which names the deciding database. */
-    public static String createId(String databaseId) {
-        return databaseId + "/" + UUID.randomUUID();
-    }
-
-    /** Returns whether {@code changeId} is from {@link #createId} for {@code databaseId}. */
-    public static boolean isDecidedBy(String changeId, String databaseId) {
-        return changeId.startsWith(databaseId + "/");
     }
 }

@@ -159,6 +159,19 @@ class BackupTest extends InProcessCluster {
     }
 
     @Test
+    void holdsEachCommitThatPrecedesOneOfItsRoleChanges() throws IOException {
+        source.injectAlways(Operation.LIST, "/counters/", request -> {
+            String key = "group/" + counters.putCounter(2, 2);
+            catalog.updateAccessPolicy(_ -> AccessPolicy.EMPTY.putAccessList(key, PRIVATE_LIST));
+            return request.get();
+        });
+
+        BackupManifest manifest = writeBackup(source);
+        assertThat(manifest.policy().accessLists())
+                .containsOnlyKeys("group/" + manifest.databases().getFirst().version());
+    }
+
+    @Test
     void holdsTheSettingOfAQueryStringThatCommitsAfterTheRootIsRead() throws IOException {
         catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
         try (InProcessEngine engine = new InProcessEngine(owner)) {

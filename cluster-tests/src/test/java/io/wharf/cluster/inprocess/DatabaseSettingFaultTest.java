@@ -7,6 +7,8 @@ import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.maintenance.collection.GarbageCollector;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,6 +84,22 @@ class DatabaseSettingFaultTest extends InProcessCluster {
             assertThat(catalog.readTopology().findDatabase("b").orElseThrow().preferredGroup())
                     .isEqualTo("ingest");
         });
+    }
+
+    @Test
+    void collectorWaitsForCommittedRetention() {
+        node.store.injectAlways(FaultyStore.Operation.WRITE, firstRootKey, FaultyStore.LOSE_REQUEST);
+        assertOutcomeUnknown("ALTER DATABASE a SET history_retention = '1 day'");
+        GarbageCollector collector = new GarbageCollector(otherNode.service, Duration.ZERO);
+        for (CounterTable table : tables) {
+            long version = table.putCounter(1, 1);
+            waitUntil(() -> openLog(table).readRoot().checkpointVersion() >= version);
+        }
+        waitUntil(() -> {
+            collector.collectGarbage();
+            return openLog(tables.getLast()).readRoot().floorVersion() > 0;
+        });
+        assertThat(openLog(tables.getFirst()).readRoot().floorVersion()).isZero();
     }
 
     @Test

@@ -96,14 +96,14 @@ public final class PolicyCommitter {
 
     /** Stores the result of {@code update} as a pending policy of {@code database}. After any failure, it never takes effect. */
     PendingPolicy preparePolicy(Database database, UnaryOperator<AccessPolicy> update) {
-        String id = PendingPolicy.createId(database.getId());
+        String id = UUID.randomUUID().toString();
         return Objects.requireNonNull(updateExclusively(
                 id,
                 policy -> policy.withPendingPolicy(new PendingPolicy(
                         id,
                         database.getId(),
                         readDecisionId(database),
-                        update.apply(policy.withSettings(List.of())).recordDecision(id, database.getId())))));
+                        update.apply(policy.withSettings(List.of())).recordChange(id)))));
     }
 
     /** Applies or discards {@code pending}, unless another node has. */

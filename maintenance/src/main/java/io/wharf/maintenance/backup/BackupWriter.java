@@ -1,6 +1,5 @@
 package io.wharf.maintenance.backup;
 
-import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
@@ -15,7 +14,6 @@ import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
-import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
@@ -33,6 +31,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -50,12 +49,6 @@ import org.jspecify.annotations.Nullable;
 public final class BackupWriter {
     private static final int MAX_PASS_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 20;
-    private static final Duration STABLE_CATALOG_TIMEOUT = Duration.ofSeconds(30);
-
-    private record DatabaseSettings(
-            String groupName, @Nullable Duration retention) {}
-
-    private record CatalogSnapshot(AccessPolicy policy, Map<String, DatabaseSettings> settingsByDatabaseId) {}
 
     private final ObjectStore store;
     private final TableStorage tableStorage;
@@ -97,11 +90,7 @@ public final class BackupWriter {
             policy = catalog.readAccessPolicy();
         } while (!policy.equals(earlierPolicy) && ++passCount < MAX_PASS_COUNT);
         if (!policy.equals(earlierPolicy)) {
-            decisionIds.addAll(earlierPolicy.recentChangeIds());
-            CatalogSnapshot snapshot = readStableCatalog(
-                    catalog, databases.stream().map(BackupManifest.Database::id).collect(Collectors.toSet()));
-            policy = snapshot.policy();
-            databases.replaceAll(copy -> alignWithCatalog(copy, snapshot));
+            policy = copyConsistentCut(catalog, databases);
         }
         // DROP DATABASE changes the topology first, so the policy has the access list of each database that is still
         // live.
@@ -123,81 +112,48 @@ public final class BackupWriter {
         return manifest;
     }
 
-    /** Returns a policy, and settings that were the same before and after it was read. */
-    private CatalogSnapshot readStableCatalog(Catalog catalog, Set<String> databaseIds) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        do {
-            Map<String, DatabaseSettings> settings = readSettings(catalog, databaseIds);
-            AccessPolicy policy = catalog.readAccessPolicy();
-            if (settings.equals(readSettings(catalog, databaseIds))) {
-                return new CatalogSnapshot(policy, settings);
+    /** Replaces {@code databases} with their versions of one moment, and returns the policy of that moment. */
+    private AccessPolicy copyConsistentCut(Catalog catalog, List<BackupManifest.Database> databases) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            ClusterCut cut = ClusterCut.readCut(
+                    store,
+                    catalog,
+                    databases.stream()
+                            .collect(Collectors.toMap(BackupManifest.Database::id, BackupManifest.Database::version)));
+            try {
+                databases.removeIf(copy -> !cut.databasesById().containsKey(copy.id()));
+                databases.replaceAll(copy -> advanceCopy(
+                        copy, Objects.requireNonNull(cut.databasesById().get(copy.id()))));
+                return cut.policy();
+            } catch (WharfException exception) {
+                // The objects of the cut may have been collected.
+                if (attemptCount == MAX_PASS_COUNT) {
+                    throw exception;
+                }
             }
-        } while (stopwatch.elapsed().compareTo(STABLE_CATALOG_TIMEOUT) < 0);
-        throw new WharfException(
-                SqlState.SERIALIZATION_FAILURE,
-                "the settings of databases changed continuously for %d s"
-                        .formatted(STABLE_CATALOG_TIMEOUT.toSeconds()));
+        }
     }
 
-    /** Omits dropped databases. */
-    private Map<String, DatabaseSettings> readSettings(Catalog catalog, Set<String> databaseIds) {
-        return catalog.readTopology().getLiveDatabases().stream()
-                .filter(database -> databaseIds.contains(database.id()))
-                .collect(Collectors.toMap(
-                        DatabaseRecord::id,
-                        database -> getSettings(database, new ManifestLog(store, database.id()).readRoot())));
-    }
-
-    private static DatabaseSettings getSettings(DatabaseRecord database, LogRoot root) {
-        HistoryRetention history = root.history();
-        return new DatabaseSettings(database.preferredGroup(), history == null ? null : history.getDuration());
-    }
-
-    /** Gives {@code copy} the settings of the later {@code snapshot}, and the commits whose changes of roles that has. */
-    private BackupManifest.Database alignWithCatalog(BackupManifest.Database copy, CatalogSnapshot snapshot) {
-        DatabaseSettings settings = snapshot.settingsByDatabaseId().get(copy.id());
-        if (settings == null) {
-            return copy;
+    private BackupManifest.Database advanceCopy(BackupManifest.Database copy, ClusterCut.Database target) {
+        DatabaseRecord database = target.record();
+        if (target.version() == copy.version()) {
+            return new BackupManifest.Database(
+                    copy.id(),
+                    copy.name(),
+                    database.preferredGroup(),
+                    copy.version(),
+                    copy.epoch(),
+                    copy.root().withRetention(getRetention(target.root())),
+                    copy.objects());
         }
         ManifestLog log = new ManifestLog(store, copy.id());
-        return snapshot.policy()
-                .findLastDecisionId(copy.id())
-                .filter(decisionId -> !decisionIds.contains(decisionId))
-                .flatMap(decisionId -> findDecisionVersion(log, copy.version(), decisionId))
-                .map(version -> copySnapshot(
-                        copy.id(),
-                        copy.name(),
-                        settings,
-                        log,
-                        new HistoryReader(log, tableStorage).readVersion(version)))
-                .orElseGet(() -> new BackupManifest.Database(
-                        copy.id(),
-                        copy.name(),
-                        settings.groupName(),
-                        copy.version(),
-                        copy.epoch(),
-                        copy.root().withRetention(settings.retention()),
-                        copy.objects()));
+        return copySnapshot(
+                database, log, target.root(), new HistoryReader(log, tableStorage).readVersion(target.version()));
     }
 
-    /** Returns empty unless a version after {@code afterVersion} records {@code decisionId}. */
-    private static Optional<Long> findDecisionVersion(ManifestLog log, long afterVersion, String decisionId) {
-        Optional<StoredEntry> entry = log.readEntry(afterVersion + 1);
-        while (entry.isPresent()
-                && entry.get().parseChanges().stream()
-                        .flatMap(changes -> changes.getSchemaChangesList().stream())
-                        .noneMatch(change -> change.getReplaceAccessList()
-                                .getReplacement()
-                                .getOwner()
-                                .equals(decisionId))) {
-            entry = log.readEntry(entry.get().getVersion() + 1);
-        }
-        if (log.readRoot().mayHaveTrimmed(afterVersion + 1)) {
-            throw new WharfException(
-                    SqlState.SNAPSHOT_TOO_OLD,
-                    "log entry %s was collected during the backup".formatted(log.getEntryKey(afterVersion + 1)));
-        }
-        return entry.map(StoredEntry::getVersion);
+    private static @Nullable Duration getRetention(LogRoot root) {
+        HistoryRetention history = root.history();
+        return history == null ? null : history.getDuration();
     }
 
     /** Adds the access lists that have moved from the policy to a database's log, perhaps after its snapshot. The log's take precedence. */
@@ -224,14 +180,7 @@ public final class BackupWriter {
             try {
                 return Optional.of(StorageVerifier.replayWholeLog(log, tableStorage))
                         .filter(head -> !head.isDropped())
-                        .map(head -> {
-                            BackupManifest.Database copy = copySnapshot(
-                                    database.id(), database.name(), getSettings(database, root), log, head);
-                            Optional.ofNullable(PendingPolicy.findDecisionId(
-                                            head.state().getCatalog()))
-                                    .ifPresent(decisionIds::add);
-                            return copy;
-                        });
+                        .map(head -> copySnapshot(database, log, root, head));
             } catch (WharfException exception) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root)) {
                     throw exception;
@@ -244,8 +193,7 @@ public final class BackupWriter {
         return log.readRoot().mayHaveTrimmed(root.checkpointVersion() + 1);
     }
 
-    private BackupManifest.Database copySnapshot(
-            String databaseId, String databaseName, DatabaseSettings settings, ManifestLog log, LogHead head) {
+    private BackupManifest.Database copySnapshot(DatabaseRecord database, ManifestLog log, LogRoot root, LogHead head) {
         long version = head.getVersion();
         List<Copy> objects = Collections.synchronizedList(new ArrayList<>());
         // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
@@ -265,10 +213,18 @@ public final class BackupWriter {
                         .toList(),
                 this::copyCounter));
         objects.addAll(Transfers.runTransfers(Set.copyOf(head.state().listObjects()), this::copySharedObject));
+        Optional.ofNullable(PendingPolicy.findDecisionId(head.state().getCatalog()))
+                .ifPresent(decisionIds::add);
         LogRoot copiedRoot =
-                new LogRoot(version, checkpointKey, version, version, false, null).withRetention(settings.retention());
+                new LogRoot(version, checkpointKey, version, version, false, null).withRetention(getRetention(root));
         return new BackupManifest.Database(
-                databaseId, databaseName, settings.groupName(), head.getVersion(), head.epoch(), copiedRoot, objects);
+                database.id(),
+                database.name(),
+                database.preferredGroup(),
+                head.getVersion(),
+                head.epoch(),
+                copiedRoot,
+                objects);
     }
 
     private Copy copySharedObject(ObjectReference reference, Path file) throws IOException {

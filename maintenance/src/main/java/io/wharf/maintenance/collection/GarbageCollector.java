@@ -1,8 +1,10 @@
 package io.wharf.maintenance.collection;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodePins;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,7 @@ public final class GarbageCollector {
     private record CollectorKey(String databaseId, boolean dropped) {}
 
     private final CommitService commitService;
+    private final Catalog catalog;
     private final Duration retention;
     private final int maxKeyCount;
     private int concurrentTrimCount = 1;
@@ -67,7 +71,7 @@ public final class GarbageCollector {
         this.commitService = commitService;
         this.retention = retention;
         CommitEnvironment environment = commitService.getEnvironment();
-        Catalog catalog = new Catalog(environment.store());
+        this.catalog = new Catalog(environment.store());
         this.catalogCollector = new CatalogCollector(catalog, environment.ticker());
         this.pinReader = new PinReader(catalog, environment.ticker(), PIN_TIMEOUT);
     }
@@ -83,12 +87,14 @@ public final class GarbageCollector {
                 databases.stream().filter(database -> !database.dropped()).toList());
         Map<CollectorKey, Collector> currentCollectors = new HashMap<>();
         Map<DatabaseRecord, Collector> startedRounds = new LinkedHashMap<>();
+        Supplier<AccessPolicy> policy = Suppliers.memoize(catalog::readAccessPolicy);
         for (DatabaseRecord database : databases) {
             CollectorKey key = new CollectorKey(database.id(), database.dropped());
             Collector collector = Objects.requireNonNullElseGet(collectors.get(key), () -> createCollector(database));
             currentCollectors.put(key, collector);
             runPhase(database, () -> {
-                if (collector.isDue(latestVersions.getOrDefault(database.name(), 0L))) {
+                if (collector.isDue(latestVersions.getOrDefault(database.name(), 0L))
+                        && (database.dropped() || !policy.get().mayExtendRetention(database.id()))) {
                     collector.fixHorizon();
                     startedRounds.put(database, collector);
                 }
