@@ -8,6 +8,7 @@
 **Cause.** The binder evaluated a volatile key once for each call, and merged equal calls whatever their volatility.
 
 **Fix.** The windows of a `SELECT` share equal keys. Equal volatile calls stay separate, except that `ORDER BY` and `DISTINCT ON` refer to those of the select list. Other
-queries get the same plans. No other fix was tried.
+queries get the same plans. A model-run tester of the fix found that it had separated volatile aggregates in window keys, and that
+`ORDER BY` could match the wrong copy. Keys now share the first call, and match an output with any copy.
 
 **Test.** `edge_values.sql` of `DifferentialTest`.

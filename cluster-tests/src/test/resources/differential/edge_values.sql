@@ -72,3 +72,5 @@ SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY random()), ntile(2) OVE
 SELECT array_agg(gen_random_uuid()) = array_agg(gen_random_uuid()), sum(random()) = sum(random()) FROM generate_series(1, 9);
 SELECT sum(random()) OVER () = sum(random()) OVER () FROM generate_series(1, 3);
 SELECT a = ARRAY(SELECT unnest(a) ORDER BY 1) FROM (SELECT ARRAY(SELECT DISTINCT sum(random()) FROM generate_series(1, 50) i GROUP BY i ORDER BY sum(random())) AS a) s;
+SELECT count(*) FROM (SELECT first_value(i) OVER w AS a, first_value(-i) OVER w AS b FROM generate_series(1, 200) i GROUP BY i WINDOW w AS (ORDER BY min(random()))) s WHERE a <> -b;
+SELECT count(*) FROM (SELECT DISTINCT sum(random()) + 1, sum(random()) FROM generate_series(1, 50) i GROUP BY i ORDER BY sum(random())) s;

@@ -89,8 +89,8 @@ final class Aggregation {
         return new Expression.Column(symbol);
     }
 
-    void shareVolatileCalls() {
-        calls.shareVolatileCalls();
+    CallSymbols<?> getCalls() {
+        return calls;
     }
 
     boolean hasCalls() {

@@ -2,11 +2,15 @@ package io.wharf.sql.binder;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -28,9 +32,25 @@ final class CallSymbols<C> {
         return symbol;
     }
 
-    /** Call it before ORDER BY and DISTINCT ON, whose expressions refer to equal ones of the select list. */
-    void shareVolatileCalls() {
+    /** Runs {@code binder} on sort or partition keys, whose volatile calls refer to the first equal one. */
+    <T> T bindKeys(Supplier<T> binder) {
+        boolean wasSharing = sharesVolatileCalls;
         sharesVolatileCalls = true;
+        try {
+            return binder.get();
+        } finally {
+            sharesVolatileCalls = wasSharing;
+        }
+    }
+
+    /** Makes all later calls keys. Returns, for the symbol of each repeated volatile call, the column of the first. */
+    Map<Symbol, Expression> shareVolatileCalls() {
+        sharesVolatileCalls = true;
+        Map<Symbol, Expression> firstCalls = new HashMap<>();
+        for (List<Symbol> copies : Multimaps.asMap(symbols).values()) {
+            copies.stream().skip(1).forEach(copy -> firstCalls.put(copy, new Expression.Column(copies.getFirst())));
+        }
+        return firstCalls;
     }
 
     Collection<Symbol> getSymbols() {

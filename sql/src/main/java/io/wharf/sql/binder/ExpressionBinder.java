@@ -289,10 +289,12 @@ final class ExpressionBinder {
         if (!operands.contains(Expressions.TRUE) || conjunction instanceof Expression.Constant) {
             return conjunction;
         }
+        String formName =
+                "AND " + operands.stream().map(Expressions.TRUE::equals).toList();
         // Other conjuncts must stay visible to the planning of joins.
         return conjunction instanceof Expression.Column
-                ? context.lowerToOperand(conjunction, "AND true")
-                : context.recordLowering(conjunction, "AND true");
+                ? context.lowerToOperand(conjunction, formName)
+                : context.recordLowering(conjunction, formName);
     }
 
     private Expression bindOperator(ExpressionSyntax.Operator operator) {

@@ -68,8 +68,8 @@ final class SelectBinder {
                 source.plan(), binder.withClause(Clause.of("WHERE")).bindCondition(select.where(), "WHERE"));
         Expression having = binder.withClause(binder.getClause().allowOnlyAggregates("HAVING"))
                 .bindCondition(select.having(), "HAVING");
-        aggregation.shareVolatileCalls();
-        windows.shareVolatileCalls();
+        selectList.addRepeatedCalls(aggregation.getCalls().shareVolatileCalls());
+        selectList.addRepeatedCalls(windows.getCalls().shareVolatileCalls());
         selectList.bindOrderBy(query.orderBy(), binder);
         if (select.distinctOn() != null) {
             selectList.bindDistinct(select.distinctOn(), binder);

@@ -1,10 +1,12 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
@@ -29,6 +31,7 @@ final class SelectList {
     private final List<String> names;
     private final List<Expression> expressions;
     private final List<SortIndex> orderBy = new ArrayList<>();
+    private final Map<Symbol, Expression> firstCalls = new HashMap<>(0);
     private @Nullable List<Integer> distinctOn;
 
     SelectList(BindContext context, List<Field> fields) {
@@ -39,6 +42,11 @@ final class SelectList {
 
     List<Expression> getExpressions() {
         return expressions;
+    }
+
+    /** Makes a key match an output that differs only by {@code firstCallsBySymbol}. */
+    void addRepeatedCalls(Map<Symbol, Expression> firstCallsBySymbol) {
+        firstCalls.putAll(firstCallsBySymbol);
     }
 
     boolean hasExtraExpressions() {
@@ -95,10 +103,14 @@ final class SelectList {
         Expression key =
                 index < 0 ? binder.bindTyped(syntax) : new CatalogCalls(binder).findResultOid(expressions.get(index));
         if (key != null) {
-            if (!expressions.contains(key)) {
+            index = Lists.transform(
+                            expressions,
+                            output -> firstCalls.isEmpty() ? output : Expressions.replaceColumns(output, firstCalls))
+                    .indexOf(key);
+            if (index < 0) {
+                index = expressions.size();
                 expressions.add(key);
             }
-            index = expressions.indexOf(key);
         }
         Comparisons.checkComparable(resolveType(index).type(), ordered);
         return index;

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,10 +90,11 @@ final class Windows {
             WindowSyntax syntax,
             ExpressionBinder binder) {
         WindowSyntax window = inheritBase(syntax);
-        List<Expression> partitionBy =
-                window.partitionBy().stream().map(binder::bindTyped).toList();
+        List<Expression> partitionBy = bindKeys(
+                binder,
+                () -> window.partitionBy().stream().map(binder::bindTyped).toList());
         partitionBy.forEach(key -> Comparisons.checkComparable(key.type(), false));
-        List<SortExpression> orderBy = binder.bindSortItems(window.orderBy());
+        List<SortExpression> orderBy = bindKeys(binder, () -> binder.bindSortItems(window.orderBy()));
         WindowSyntax.Frame frame = window.frame();
         if (frame != null && frame.unit() == FrameUnit.GROUPS && orderBy.isEmpty()) {
             throw context.createError(
@@ -169,8 +171,13 @@ final class Windows {
         return RangeOffsets.normalizeOffset(coerced, keyType);
     }
 
-    void shareVolatileCalls() {
-        calls.shareVolatileCalls();
+    CallSymbols<?> getCalls() {
+        return calls;
+    }
+
+    private static <T> T bindKeys(ExpressionBinder binder, Supplier<T> keyBinder) {
+        Aggregation aggregation = binder.getClause().aggregation();
+        return aggregation == null ? keyBinder.get() : aggregation.getCalls().bindKeys(keyBinder);
     }
 
     boolean isReferencedBy(Expression expression) {
