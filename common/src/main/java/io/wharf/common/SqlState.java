@@ -111,6 +111,11 @@ public enum SqlState {
         this.code = code;
     }
 
+    /** Returns whether this is of class 22, whose cause is a value. */
+    public boolean isDataException() {
+        return getCode().startsWith("22");
+    }
+
     public String getCode() {
         return code;
     }

@@ -291,7 +291,7 @@ public final class WriteStatement {
             } catch (WharfException e) {
                 // A stage can compute a value for a row that a later join removes, so only an undivided run reports a
                 // data exception.
-                if (!e.getSqlState().getCode().startsWith("22")) {
+                if (!e.getSqlState().isDataException()) {
                     throw e;
                 }
                 reservation.resetUsage();

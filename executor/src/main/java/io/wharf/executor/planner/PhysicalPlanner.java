@@ -92,7 +92,7 @@ public final class PhysicalPlanner implements QueryExecutor {
                 plan,
                 bulkPlan,
                 localPlan,
-                Suppliers.memoize(() -> general.prepareQuery(OrderedJoins.lowerJoins(plan))),
+                Suppliers.memoize(() -> new LateProjectionQuery(general, OrderedJoins.lowerJoins(plan))),
                 usesColumnCache ? local.createUsageRecorder(plan) : null,
                 isAnalytic && usesColumnCache && localPlan != null
                         ? analyticStatistics.get(plan)

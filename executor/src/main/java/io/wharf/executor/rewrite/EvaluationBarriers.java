@@ -360,7 +360,7 @@ public final class EvaluationBarriers {
                 && plan.outputs().containsAll(Expressions.getReferencedSymbols(conjunct));
     }
 
-    private static long countNodes(Expression expression) {
+    static long countNodes(Expression expression) {
         return 1
                 + Expressions.getOperands(expression).stream()
                         .mapToLong(EvaluationBarriers::countNodes)

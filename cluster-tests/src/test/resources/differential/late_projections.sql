@@ -1,0 +1,18 @@
+-- A computed column of a subquery must not fail on a row that a join, or a condition above the join, removes.
+CREATE TABLE facts (id int PRIMARY KEY, attribute_id int, content text, divisor int);
+INSERT INTO facts SELECT n, n % 4, CASE WHEN n % 2 = 0 THEN n::text ELSE 'word' END, 1 - n % 2 FROM generate_series(1, 200 + :bulk_rows) n;
+CREATE TABLE attributes (attribute_id int PRIMARY KEY, is_number boolean);
+INSERT INTO attributes SELECT n, n % 2 = 0 FROM generate_series(0, 5) n;
+CREATE VIEW typed AS SELECT id, attribute_id, content::int AS amount, id / divisor AS ratio FROM facts;
+CREATE VIEW doubled AS SELECT id, attribute_id, amount * 2 AS amount FROM typed WHERE id > 10;
+SELECT count(*), sum(amount), sum(ratio) FROM attributes JOIN typed USING (attribute_id) WHERE id % 2 = 0;
+SELECT count(*), sum(amount) FROM attributes JOIN typed USING (attribute_id) WHERE is_number;
+SELECT id, amount FROM attributes a, doubled d WHERE a.attribute_id = d.attribute_id AND is_number AND id < 50 ORDER BY amount;
+SELECT a.attribute_id, count(*), sum(amount), count(ratio) FROM attributes a LEFT JOIN typed t ON t.attribute_id = a.attribute_id AND id % 2 = 0 GROUP BY 1;
+SELECT sum(x.amount + y.amount) FROM typed x JOIN doubled y ON y.id = x.id + 2 JOIN attributes a ON a.attribute_id = x.attribute_id AND is_number;
+CREATE TABLE amounts AS WITH parsed AS (SELECT id, attribute_id, content::numeric(12,2) AS amount FROM facts) SELECT id, amount FROM parsed JOIN attributes USING (attribute_id) WHERE is_number;
+SELECT count(*), sum(amount) FROM amounts;
+-- A column that is not NULL for NULL operands must still be NULL in an unmatched row.
+SELECT a.attribute_id, sum(amount), sum(share) FROM typed JOIN attributes a USING (attribute_id) LEFT JOIN (SELECT id AS other_id, coalesce(8 / id, 7) AS share FROM facts) o ON other_id = a.attribute_id WHERE is_number GROUP BY 1;
+-- A row that the join keeps still fails.
+SELECT sum(amount) FROM attributes JOIN typed USING (attribute_id);
