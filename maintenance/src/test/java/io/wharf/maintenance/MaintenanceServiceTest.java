@@ -23,6 +23,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
 import io.wharf.table.DataFile;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
@@ -31,9 +32,12 @@ import io.wharf.table.Workspace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,7 +53,18 @@ class MaintenanceServiceTest {
     Path directory;
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
-    private final ObjectStore store = new InMemoryObjectStore();
+    private final List<Long> refusalTimesNanos = new CopyOnWriteArrayList<>();
+    private final AtomicInteger remainingRefusalCount = new AtomicInteger();
+    private final ObjectStore store = new InMemoryObjectStore() {
+        @Override
+        public void putFile(String key, Path sourceFile) {
+            if (key.endsWith("parquet") && remainingRefusalCount.getAndDecrement() > 0) {
+                refusalTimesNanos.add(System.nanoTime());
+                throw new StoreFullException(key);
+            }
+            super.putFile(key, sourceFile);
+        }
+    };
 
     @AfterEach
     void closeResources() throws Exception {
@@ -60,17 +75,7 @@ class MaintenanceServiceTest {
 
     @Test
     void flushesMergesAndPurgesWhileRowsAreWritten() throws IOException {
-        CommitService ingest = startNode("ingest");
-        startNode("maintenance");
-        ingest.createDatabase("wharf");
-        Database database = ingest.openDatabase("wharf");
-        TableDefinition table = new TableDefinition(TABLE_ID, "public", "events", List.of(KEY), List.of(0), 2);
-        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
-            database.commitTransaction(
-                    Workspace.begin(snapshot.getState())
-                            .applySchemaChanges(List.of(new SchemaChange.CreateRelation(table))),
-                    Workspace::rebase);
-        }
+        Database database = startNodesAndCreateTable();
 
         int rowCount = 0;
         for (int chunk = 0; chunk < 4; chunk++) {
@@ -93,6 +98,25 @@ class MaintenanceServiceTest {
         assertThat(Arrays.copyOfRange(addresses, deletedCount, rowCount))
                 .doesNotContain(TableSnapshot.ABSENT)
                 .isSorted();
+    }
+
+    @Test
+    void delaysCompactionLongerAfterEachRefusalOfFullStorage() throws IOException {
+        Database database = startNodesAndCreateTable();
+        writeTable(database, (_, writer) -> writer.appendRows(createKeys(0, 240_000)));
+        assertThat(readTable(database).getTail()).isEmpty();
+        remainingRefusalCount.set(2);
+
+        int deletedCount = 120_000;
+        writeTable(
+                database,
+                (snapshot, writer) -> writer.deleteRows(snapshot.findKeys(createKeys(0, deletedCount)), deletedCount));
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> readTable(database).getSegments().getFirst().data().getRowCount() == deletedCount);
+        assertThat(refusalTimesNanos).hasSize(2);
+        assertThat(Duration.ofNanos(System.nanoTime() - refusalTimesNanos.getLast()))
+                .isGreaterThan(Duration.ofSeconds(4));
     }
 
     @Test
@@ -132,6 +156,21 @@ class MaintenanceServiceTest {
                 .filter(node -> !listAssignedDatabases(topology, node.address()).isEmpty())
                 .map(NodeRecord::getGroupName)
                 .toList();
+    }
+
+    private Database startNodesAndCreateTable() throws IOException {
+        CommitService ingest = startNode("ingest");
+        startNode("maintenance");
+        ingest.createDatabase("wharf");
+        Database database = ingest.openDatabase("wharf");
+        TableDefinition table = new TableDefinition(TABLE_ID, "public", "events", List.of(KEY), List.of(0), 2);
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+            database.commitTransaction(
+                    Workspace.begin(snapshot.getState())
+                            .applySchemaChanges(List.of(new SchemaChange.CreateRelation(table))),
+                    Workspace::rebase);
+        }
+        return database;
     }
 
     private CommitService startNode(String groupName) throws IOException {

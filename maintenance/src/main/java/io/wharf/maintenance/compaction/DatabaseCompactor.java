@@ -1,11 +1,13 @@
 package io.wharf.maintenance.compaction;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.store.StoreFullException;
 import io.wharf.table.Changes;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseState;
@@ -56,6 +58,10 @@ final class DatabaseCompactor {
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_FLUSH_DELAY = Duration.ofSeconds(4);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    // The uploads of a compaction that did not fit keep storage full for minutes, so its retries back off.
+    private static final int FULL_STORAGE_BACKOFF_FACTOR = 4;
+    private static final Duration MAX_FULL_STORAGE_DELAY = Duration.ofMinutes(17);
     /** A smaller idle tail stays in memory, where it is faster to read than a tiny file. */
     private static final long MIN_SEALED_BYTES = 1 << 20;
     /** Tails are sealed early when together they reach this fraction of the limit at which writes are refused. */
@@ -67,6 +73,9 @@ final class DatabaseCompactor {
         long openBytes;
         long tailChangeNanos;
         final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
+        /** The pause after the next compaction that full storage refuses. */
+        volatile long fullStorageDelayNanos = RETRY_DELAY.toNanos();
+
         /** The last snapshot in which no compaction was due. */
         volatile @Nullable TableSnapshot settled;
     }
@@ -235,7 +244,15 @@ final class DatabaseCompactor {
             long delayNanos = RETRY_DELAY.toNanos();
             try {
                 delayNanos = task.getAsBoolean() ? ticker.read() - startNanos : 0;
+                if (kind == TaskKind.COMPACT) {
+                    progress.fullStorageDelayNanos = RETRY_DELAY.toNanos();
+                }
             } catch (RuntimeException exception) {
+                if (kind == TaskKind.COMPACT && Throwables.getRootCause(exception) instanceof StoreFullException) {
+                    delayNanos = progress.fullStorageDelayNanos;
+                    progress.fullStorageDelayNanos =
+                            Math.min(FULL_STORAGE_BACKOFF_FACTOR * delayNanos, MAX_FULL_STORAGE_DELAY.toNanos());
+                }
                 failures.recordFailure(exception);
                 LOG.warn(
                         "{} in database {} failed and will be retried: {}",
