@@ -6,9 +6,12 @@ view defined `threshold` as a constant. DuckDB's report also has wrong rows, whi
 **Cause.** Filter pushdown substitutes the constant after constant folding. DuckDB then evaluates the comparison once for each entry of the column's dictionary, and
 assumes that the other operand is a constant vector. That of COALESCE is not, so it is read beyond its end.
 
-**Fix.** A COALESCE whose columns can all become constants is wrapped in a lambda, which disables that evaluation. Printing every COALESCE as a CASE would evaluate operands twice.
-IN, CASE, NULLIF, AND and IS NULL of such a column were right.
+**Fix.** A COALESCE is printed as a CASE, unless one operand is known to keep reading a column, or its text exceeds 4,000 characters.
+IN, CASE, NULLIF, AND and IS NULL of a constant column were right.
 
-**Cost.** DuckDB does not push such a filter through a projection.
+**Failed attempt.** We first wrapped it in a lambda, which DuckDB takes as fallible and does not push down. A model-run tester of the fixes showed that such a filter no longer
+guarded a view's computed columns, whose errors revealed hidden rows, and that a join on it became a cross product. It also missed columns that DuckDB folds away, as in `id = NULL`.
 
-**Test.** `DictionaryColumnTest.comparesColumnWithCoalesceOfConstantColumn`.
+**Cost.** The CASE evaluates its operands twice, apart from the last.
+
+**Test.** `DictionaryColumnTest`.

@@ -24,3 +24,13 @@ saw an error that changed when a hidden row was deleted, so outside a branch tha
 
 **Regression.** A model-run tester of the fixes found that `FILTER` then also guarded the fraction of `percentile_disc(95 / 100.0)`,
 which gave 42803, or NULL under ROLLUP. Direct arguments are now left alone; `expression_forms.sql` has the case.
+
+## Keys of range joins
+
+`JOIN ... ON x < y AND x * 2 < y` still overflowed for a row that the first condition excludes. Guarding or widening the key always would slow every band join. So a query
+that gets 22003 before its first rows, and has such an inequality of integers, runs once more with the guard. `WideKeys` keeps a key of one operation, in 128 bits.
+A pair for which that key is false raises no error, though PostgreSQL's plan may.
+
+**Cost.** A real overflow in such a query is reported after two runs. The inequalities of a correlated subquery, and those of other types, stay unguarded.
+
+**Test.** `disjunctive_joins.sql` of `DifferentialTest`. `QueryKnownIssuesTest.inequalityGuardsKeyOfExists` is expected to fail.

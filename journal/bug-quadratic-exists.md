@@ -7,12 +7,14 @@ EXISTS (... p.id + 1 = s.id AND s.quantity > 0)`, did not finish on 500,000 rows
 fallible addition put the condition on the outer row first, which is a cross product.
 
 **Fix.** `EvaluationBarriers` applies a fallible
-correlation key before the other correlated conditions. The first form is still open.
+correlation key before the other correlated conditions. For the first form, `ExistsExtrema` compares the outer value with the minimum or maximum of a
+subquery that is correlated only by the keys. Two inequalities, or another condition on the outer row, can still be quadratic.
 
 **Failed attempt.** Commit 7d12759f reduced the inner rows to the minimum and maximum of each key, which made the first form linear. But on 32 cores, TPC-H's query 21 at scale factor 3 then spilled
-19 GB and did not finish, instead of taking 0.35 s. With 4 configured processors it finished. We removed the reduction without finding the cause.
+19 GB and did not finish, instead of taking 0.35 s. With 4 configured processors it finished. That form aggregated all 4.5 million keys of the inner table, on a worker with [too many threads for its memory](bug-threads-exceed-memory.md).
+The present one has a group only for each distinct outer key.
 
-**Test.** `QuadraticPlanTest`. `QueryKnownIssuesTest.existsWithAnInequalityStopsAtFirstMatch` is expected to fail.
+**Test.** `QuadraticPlanTest`. 900 generated queries with these forms and joins on OR also matched PostgreSQL. `QueryKnownIssuesTest.existsWithTwoInequalitiesStopsAtFirstMatch` is expected to fail.
 
 ## Joins on OR, and IN of rows
 
@@ -26,7 +28,7 @@ pairs for the first, and for the second once any field is NULL.
 | IN of rows | EXISTS where NULL acts as FALSE. Elsewhere only the rows with a NULL are compared with all others |
 
 The first version also replaced selective range joins, and computed keys that a guard kept from overflowing, as a model-run tester
-found. It now leaves both alone. A join on such a key, a full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
+found. It now leaves range joins alone, and `WideKeys` computes one integer `+`, `-` or `*` in 128 bits. A join on another fallible key, a full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
 
 ## A regression of the first fix
 

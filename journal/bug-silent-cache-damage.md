@@ -20,10 +20,13 @@ instead of 124,789,010, upserts stored 30,019 duplicate keys, and DuckDB scans g
 | Option | Why not |
 |---|---|
 | Parquet page CRCs, zstd frame checksums | DuckDB's Parquet reader never reads a CRC. Many chunks are not compressed, and existing files have neither |
-| A verifying file system in DuckDB | Version 2.0.0.1 exports no function that registers one. Its main branch has `duckdb_v2_vfs_*`, which would close both remaining gaps |
+| A verifying file system in DuckDB | Versions 2.0.0 and 2.0.1 export no function that registers one. Its main branch has `duckdb_v2_vfs_*`, which would close both remaining gaps |
 | Verify each mapped block once, or periodically | Leaves a window in which a wrong value can be stored |
 | A multiplicative hash in registers instead of a copy and a CRC | No faster: 23 ns for a cached load with either, against 1 ns unverified |
 | `temp_file_encryption`, whose GCM tags protect spill files | It detected the damage, at 18.3 s of CPU instead of 5.3 s. But DuckDB's source encrypts a buffer in place before it writes it, and keeps the buffer loaded if the write fails. A full disk could then give another query wrong values |
+| That encryption, and a restart of the worker after a failed write | We read the source again for 2.0.1, which still encrypts in place. Any query's thread evicts any other's buffer, and the failure goes only to the evicting query. That one may be stalled or cancelled, so the other can answer before Wharf learns of it, or without Wharf ever doing so. A full disk is far more common than silent damage |
+| Checksums of spill files by Wharf | DuckDB reuses and deletes their blocks without a callback, so Wharf sees neither the written nor the read bytes |
+| No spilling | Every query that exceeds its memory would get 53200 |
 
 **Still open.** DuckDB's spill files have no checksums. Bytes that are wrong only in DuckDB's own read, and leave the page cache before the verification, are missed.
 A client that abandons a long result can have received rows from a file that was damaged after the latest verification.

@@ -14,3 +14,12 @@ SELECT * FROM t p JOIN t q ON (p.a < 100 AND p.a + 1 = q.id) OR p.id = q.id;
 UPDATE t SET s = 'matched' FROM t q WHERE t.id = q.a OR t.id = q.b RETURNING t.*;
 MERGE INTO t USING (VALUES (6, 8), (50, 51)) v(k, l) ON id = k OR b = l WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (k) RETURNING id;
 SELECT id, NOT EXISTS (SELECT FROM t WHERE id > 1 AND (a = o.id OR (b = o.b AND s IS NOT NULL))) FROM t o;
+-- Integer keys that would overflow for the rows that another condition excludes.
+SELECT count(*) FROM (VALUES (1), (2147483647)) a(x) JOIN generate_series(4, 5) y ON x < y AND x * 2 < y;
+SELECT * FROM (VALUES (1), (2147483647), (NULL)) a(x) LEFT JOIN generate_series(4, 5) y ON x < y AND x * 2 + 2 < y;
+SELECT * FROM (VALUES (1), (9223372036854775807)) a(x), generate_series(4, 5) y WHERE x < y AND x * x <> y;
+SELECT * FROM (VALUES (1), (2147483647)) a(x) JOIN generate_series(4, 5) y ON x <> y AND x * 2 > y;
+SELECT * FROM (VALUES (1), (3), (2147483647), (NULL)) a(x) LEFT JOIN generate_series(1, 5) y ON x = y OR (x < 9 AND x + 1 = y) OR x = y * 3;
+SELECT * FROM (VALUES (1), (3), (2147483647), (NULL)) a(x), generate_series(1, 5) y WHERE x = y OR (x < 9 AND x + 1 = y) OR x = y * 3;
+SELECT * FROM (VALUES (2), (-9223372036854775808)) a(x) JOIN generate_series(1, 5) y ON x = y - 1 OR (x > 0 AND x * x = y);
+SELECT * FROM generate_series(1, 5) x LEFT JOIN generate_series(1, 5) y ON x IN (y - 1, y + 1);

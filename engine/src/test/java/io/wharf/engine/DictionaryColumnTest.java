@@ -26,6 +26,19 @@ class DictionaryColumnTest extends EngineTestBase {
                 WHERE greatest(score, coalesce(threshold, 70)) = 70""")).isEqualTo("42275");
     }
 
+    @Test
+    void comparesColumnWithCoalesceWhoseColumnIsFoldedAway() {
+        assertThat(local.queryValue("""
+                SELECT count(*) FROM (SELECT *, 3 AS threshold FROM events WHERE id >= 43000) e
+                WHERE score < 1 OR score > coalesce(CASE WHEN id = NULL THEN 5 END, threshold)""")).isEqualTo("75845");
+    }
+
+    @Test
+    void coalesceGuardsComputedColumn() {
+        assertThat(local.queryValue("""
+                SELECT max(ratio) FROM (SELECT score <> 0 AS is_valid, 100 / score AS ratio FROM events) e WHERE coalesce(is_valid, false)""")).isEqualTo("100");
+    }
+
     /** With one key, the result depends on the addresses of the worker's allocations, so this also checks the plan. */
     @Test
     void groupsByKeyThatIsConstantInSomeChunks() {

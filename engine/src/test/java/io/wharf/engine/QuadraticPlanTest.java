@@ -54,6 +54,32 @@ class QuadraticPlanTest extends EngineTestBase {
     }
 
     @Test
+    void testsExistenceByFrequentKeyAndInequality() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE t AS SELECT i AS id, i % 2 AS k FROM generate_series(1, 1000000) i""");
+        String query = "SELECT count(*) FROM t a WHERE %s (SELECT FROM t b WHERE b.k = a.k AND b.id %s a.id)";
+        assertThat(local.queryValue(query.formatted("EXISTS", "<>"))).isEqualTo("1000000");
+        assertThat(local.queryValue(query.formatted("NOT EXISTS", ">"))).isEqualTo("2");
+    }
+
+    @Test
+    void searchesLongListAfterOr() {
+        String items = IntStream.rangeClosed(1, 10_000)
+                .mapToObj(index -> "'key" + index + "'")
+                .collect(Collectors.joining(", "));
+        assertThat(local.queryValue("SELECT count(*) FROM generate_series(0, 20000000) i WHERE i = 0 OR 'key' || i IN ("
+                        + items + ")"))
+                .isEqualTo("10001");
+    }
+
+    @Test
+    void joinsOnComputedAlternativeKeys() {
+        assertThat(local.queryValue("""
+                SELECT count(*) FROM generate_series(1, 500000) a JOIN generate_series(1, 500000) b ON a = b + 1 OR a = b - 1""")).isEqualTo("999998");
+    }
+
+    @Test
     void joinsOnAlternativeKeys() {
         local.execute("""
                 SET enable_local_executor = off;

@@ -33,24 +33,24 @@ class QueryKnownIssuesTest {
 
     @Test
     @KnownIssue(failurePattern = "integer out of range")
-    void inequalityGuardsKeyOfRangeJoin() throws SQLException {
+    void inequalityGuardsKeyOfExists() throws SQLException {
         assertThat(queryValue("""
-                SELECT count(*) FROM (VALUES (1), (2147483647)) a(x) JOIN generate_series(4, 5) y ON x < y AND x * 2 < y""")).isEqualTo("2");
+                SELECT count(*) FROM (VALUES (1), (2147483647)) a(x) WHERE EXISTS (SELECT FROM generate_series(4, 5) y WHERE x < y AND x * 2 < y)""")).isEqualTo("1");
     }
 
     @Test
     @KnownIssue(failurePattern = "statement timeout|allocate|memory")
-    void existsWithAnInequalityStopsAtFirstMatch() throws SQLException {
+    void existsWithTwoInequalitiesStopsAtFirstMatch() throws SQLException {
         assertThat(queryValue("""
                 WITH t AS (SELECT i AS id, i % 2 AS k FROM generate_series(1, 1000000) i)
-                SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.id <> a.id)""", Duration.ofSeconds(10))).isEqualTo("1000000");
+                SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.k = a.k AND b.id <> a.id AND b.id % 3 <> a.id % 3)""", Duration.ofSeconds(10))).isEqualTo("1000000");
     }
 
     @Test
     @KnownIssue(failurePattern = "statement timeout")
-    void joinsOnComputedAlternativeKeys() throws SQLException {
+    void joinsOnNestedAlternativeKeys() throws SQLException {
         assertThat(queryValue("""
-                SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 1 OR a = b - 1""", Duration.ofSeconds(10))).isEqualTo("1999998");
+                SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 2 - 1 OR a = b - 1""", Duration.ofSeconds(10))).isEqualTo("1999998");
     }
 
     private static String queryValue(String sql) throws SQLException {

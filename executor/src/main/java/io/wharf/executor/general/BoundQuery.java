@@ -15,6 +15,7 @@ import io.wharf.executor.pruning.ConstantFolder;
 import io.wharf.executor.pruning.FilePruner;
 import io.wharf.executor.pruning.ScanConditions;
 import io.wharf.executor.rewrite.DecimalNarrowing;
+import io.wharf.executor.rewrite.EvaluationBarriers;
 import io.wharf.executor.rewrite.SumRewriter;
 import io.wharf.executor.rewrite.TupleList;
 import io.wharf.sql.plan.Expression;
@@ -59,6 +60,7 @@ final class BoundQuery {
     private double rowCount;
     private boolean callsSleep;
     private boolean readsJson;
+    private boolean guardsRangeKeys;
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
@@ -98,6 +100,12 @@ final class BoundQuery {
     /** Returns the rows that the leaves of the plan produce, as far as they are known, weighted by their cost. */
     long estimateScanCost() {
         return (long) (rowCount * (readsJson ? JSON_ROW_COST : 1));
+    }
+
+    /** Makes {@link #printSql} guard the keys of range joins against overflows. Returns whether that changes the plan. */
+    boolean guardRangeKeys() {
+        guardsRangeKeys = true;
+        return !EvaluationBarriers.insertBarriers(plan, true).equals(EvaluationBarriers.insertBarriers(plan, false));
     }
 
     /** Returns whether the query calls {@code pg_sleep}, which a restart would repeat. */
@@ -184,7 +192,10 @@ final class BoundQuery {
             }
         };
         return PlanPrinter.printPlan(
-                rowCount < MIN_REWRITTEN_ROW_COUNT ? plan : rewriteNumerics(), target, session.getTimeZone());
+                rowCount < MIN_REWRITTEN_ROW_COUNT ? plan : rewriteNumerics(),
+                target,
+                session.getTimeZone(),
+                guardsRangeKeys);
     }
 
     private Plan rewriteNumerics() {

@@ -178,12 +178,14 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
                 && !query.hasStreamedScan();
     }
 
-    /** A query that finds a damaged cache file before its first rows runs once more. */
+    /** A query runs once more if, before its first rows, it finds a damaged cache file or an overflow that may be in a join key. */
     private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
         try {
             return startAttempt(query, prefix, types, cancellation);
         } catch (WharfException failure) {
-            if (!reportCacheDamage(failure)) {
+            boolean needsGuards =
+                    failure.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE && query.guardRangeKeys();
+            if (!reportCacheDamage(failure) && !needsGuards) {
                 throw failure;
             }
             return startAttempt(query, prefix, types, cancellation);

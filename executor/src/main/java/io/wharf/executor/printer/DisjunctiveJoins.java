@@ -2,6 +2,7 @@ package io.wharf.executor.printer;
 
 import io.wharf.data.SqlType;
 import io.wharf.executor.rewrite.Fallibility;
+import io.wharf.executor.rewrite.WideKeys;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -139,7 +140,9 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
 
     /** Returns key pairs of which one is equal wherever {@code condition} is TRUE, or none. */
     private static List<Alternative> listAlternatives(Expression condition, Plan.Join join) {
-        return switch (condition) {
+        return switch (condition instanceof Expression.Comparison comparison
+                ? WideKeys.widenComparison(comparison)
+                : condition) {
             case Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
             when operator == ComparisonOperator.EQUAL ->
                 Stream.of(new Alternative(left, right), new Alternative(right, left))

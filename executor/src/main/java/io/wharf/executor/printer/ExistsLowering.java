@@ -6,13 +6,14 @@ import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Splits an EXISTS that is correlated by an OR of equalities, for which DuckDB would compare all pairs. */
+/** Lowers an EXISTS that is correlated by an OR of equalities, or by keys and one inequality, for which DuckDB would compare all pairs. */
 final class ExistsLowering {
 
     private final Plan input;
@@ -22,7 +23,7 @@ final class ExistsLowering {
     }
 
     /** Returns {@code expression} unchanged unless it is such an EXISTS. */
-    static Expression lowerExists(Expression expression, Predicate<Plan> isCorrelated) {
+    static Expression lowerExists(Expression expression, Predicate<Plan> isCorrelated, ExistsExtrema extrema) {
         if (!(expression instanceof Expression.Exists exists)) {
             return expression;
         }
@@ -35,9 +36,32 @@ final class ExistsLowering {
                 || !Expressions.isRepeatable(condition)) {
             return expression;
         }
-        return new ExistsLowering(input)
-                .splitAlternatives(Expressions.splitConjuncts(condition))
+        ExistsLowering lowering = new ExistsLowering(input);
+        List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+        return lowering.splitAlternatives(conjuncts)
+                .or(() -> lowering.lowerInequality(conjuncts, extrema))
                 .orElse(expression);
+    }
+
+    /** Applies if all other correlated conjuncts are keys, and the inequality guards none that can fail. */
+    private Optional<Expression> lowerInequality(List<Expression> conjuncts, ExistsExtrema extrema) {
+        List<Expression> residuals = conjuncts.stream()
+                .filter(conjunct -> !isInner(conjunct) && !hasKey(conjunct))
+                .toList();
+        Expression.Comparison inequality = residuals.size() == 1 ? orientComparison(residuals.getFirst()) : null;
+        if (inequality == null
+                || !ExistsExtrema.isSupported(inequality)
+                || isOuter(inequality)
+                || conjuncts.stream().noneMatch(this::hasKey)
+                || conjuncts.stream()
+                        .dropWhile(conjunct -> !residuals.contains(conjunct))
+                        .anyMatch(Fallibility::canFail)
+                || !Determinism.isRepeatable(input)) {
+            return Optional.empty();
+        }
+        List<Expression> others = new ArrayList<>(conjuncts);
+        others.removeAll(residuals);
+        return Optional.of(extrema.testRows(new Plan.Filter(input, Expressions.combineConjuncts(others)), inequality));
     }
 
     /** If the only keys are in the operands of an OR, returns one EXISTS for each of those. */

@@ -39,6 +39,14 @@ final class ExpressionPrinter {
     /** A guard repeats the text of the preceding operands, so this bounds the growth of nested conditions. */
     private static final int MAX_GUARD_LENGTH = 4000;
 
+    /** DuckDB needs about 15 kB, outside its memory limit, to parse and bind each printed value. */
+    private static final int MAX_PRINTED_ELEMENT_COUNT = 1000;
+
+    private static final int MAX_PRINTED_ITEM_COUNT = 10_000;
+
+    /** DuckDB hashes an IN list only if all rows evaluate it. Otherwise it compares each row with each item. */
+    private static final int MAX_CONDITIONAL_ITEM_COUNT = 100;
+
     private final PlanPrinter plans;
     private final SymbolOrigins origins;
     private final CallPrinter calls;
@@ -51,8 +59,12 @@ final class ExpressionPrinter {
     /** Whether the expression being printed is in a branch that not every row takes. */
     private boolean isInBranch;
 
+    /** Whether the condition being printed may guard a computed column, below which DuckDB would not push a Java call. */
+    private boolean isGuard;
+
     private int volatileConditionCount;
     private int letDepth;
+    private int disjunctionDepth;
 
     ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone, SymbolOrigins origins) {
         this.origins = origins;
@@ -120,7 +132,7 @@ final class ExpressionPrinter {
             case Expression.Case conditional -> printCase(conditional);
             case Expression.Let let -> printLet(let);
             case Expression.LetValue _ -> "let" + letDepth;
-            case Expression.Coalesce coalesce -> guardConstantCoalesce(coalesce, printCoalesce(coalesce.operands()));
+            case Expression.Coalesce coalesce -> printCoalesce(coalesce.operands());
             case Expression.ArrayConstructor array ->
                 ConstantPrinter.printCast("list_value" + printList(array.elements()), array.type());
             case Expression.ScalarSubquery subquery -> printScalarSubquery(subquery.query());
@@ -130,7 +142,8 @@ final class ExpressionPrinter {
             case Expression.Not not -> "(NOT " + printExpression(not.operand()) + ")";
             case Expression.IsNull test -> "(" + printExpression(test.operand()) + " IS NULL)";
             case Expression.Comparison comparison -> comparisons.printComparison(comparison);
-            case Expression.InList in -> comparisons.printInList(in);
+            case Expression.InList in ->
+                isSearchedInJava(in) ? calls.printCall(Lowering.lowerInList(in)) : comparisons.printInList(in);
             case Expression.ArrayComparison comparison -> calls.printCall(Lowering.lowerArrayComparison(comparison));
             case Expression.Exists exists ->
                 "(EXISTS (" + plans.printQuery(new Plan.Project(exists.query(), List.of())) + "))";
@@ -138,15 +151,32 @@ final class ExpressionPrinter {
         };
     }
 
-    /** Prints the condition of a filter or a join. There DuckDB skips the later operands of AND and OR by itself. */
-    String printCondition(Expression condition) {
+    /** Prints the condition of a filter or a join on the rows of {@code input}. */
+    String printCondition(Expression condition, Plan input) {
+        boolean wasGuard = isGuard;
+        isGuard = Expressions.anyMatch(condition, Expression.InList.class::isInstance)
+                && Plans.containsNode(
+                        input,
+                        node -> node instanceof Plan.Project
+                                && Plans.getExpressions(node).stream().anyMatch(Fallibility::canFail));
+        String sql = printCondition(condition);
+        isGuard = wasGuard;
+        return sql;
+    }
+
+    /** In a condition, DuckDB skips the later operands of AND and OR by itself. */
+    private String printCondition(Expression condition) {
         return switch (condition) {
             case Expression.And(List<Expression> operands)
             when !operands.isEmpty() ->
                 operands.stream().map(this::printCondition).collect(Collectors.joining(" AND ", "(", ")"));
             case Expression.Or(List<Expression> operands)
-            when !operands.isEmpty() ->
-                operands.stream().map(this::printCondition).collect(Collectors.joining(" OR ", "(", ")"));
+            when !operands.isEmpty() -> {
+                disjunctionDepth++;
+                String sql = operands.stream().map(this::printCondition).collect(Collectors.joining(" OR ", "(", ")"));
+                disjunctionDepth--;
+                yield sql;
+            }
             default -> isolateIfVolatile(condition, printExpression(condition));
         };
     }
@@ -190,7 +220,9 @@ final class ExpressionPrinter {
      */
     private String printConstant(Expression.Constant constant) {
         Object value = constant.value();
-        String sql = ConstantPrinter.printConstant(constant.type(), value);
+        String sql = value instanceof List<?> elements && elements.size() > MAX_PRINTED_ELEMENT_COUNT
+                ? calls.printCall(Lowering.lowerLargeConstant(constant))
+                : ConstantPrinter.printConstant(constant.type(), value);
         if (value == null || !CorrelatedValues.holdsIntervals(constant.type())) {
             return sql;
         }
@@ -198,6 +230,16 @@ final class ExpressionPrinter {
                 .computeIfAbsent(constant.type(), _ -> new TreeMap<>(Values::compareValues))
                 .computeIfAbsent(value, _ -> value);
         return first.equals(value) ? sql : "(CASE WHEN random() < 2 THEN " + sql + " END)";
+    }
+
+    private boolean isSearchedInJava(Expression.InList in) {
+        SqlType type = in.operand().type();
+        return in.items().size()
+                        > (isInBranch || disjunctionDepth > 0 ? MAX_CONDITIONAL_ITEM_COUNT : MAX_PRINTED_ITEM_COUNT)
+                && in.items().stream().allMatch(Expression.Constant.class::isInstance)
+                && !isGuard
+                && type.kind() != TypeKind.JSONB
+                && type.elementType() == null;
     }
 
     private String printBranch(Expression expression) {
@@ -243,9 +285,17 @@ final class ExpressionPrinter {
     private String printCoalesce(List<Expression> operands) {
         Expression first = operands.getFirst();
         String firstSql = printExpression(first);
-        String sql = Stream.concat(
+        List<String> items = Stream.concat(
                         Stream.of(firstSql), operands.stream().skip(1).map(this::printBranch))
-                .collect(Collectors.joining(", ", "coalesce(", ")"));
+                .toList();
+        String sql = "coalesce(" + String.join(", ", items) + ")";
+        if (sql.length() <= MAX_GUARD_LENGTH && mayBecomeConstant(operands)) {
+            return items.size() == 1
+                    ? firstSql
+                    : items.subList(0, items.size() - 1).stream()
+                            .map(item -> " WHEN %1$s IS NOT NULL THEN %1$s".formatted(item))
+                            .collect(Collectors.joining("", "(CASE", " ELSE " + items.getLast() + " END)"));
+        }
         if (!Expressions.isRepeatable(first)
                 || sql.length() > MAX_GUARD_LENGTH
                 || operands.stream().skip(1).noneMatch(Fallibility::canFail)) {
@@ -255,15 +305,13 @@ final class ExpressionPrinter {
     }
 
     /**
-     * DuckDB evaluates a function of one dictionary column and constants once for each entry. It reads beyond the result of a
-     * constant COALESCE then, unless the function can fail, as one that contains a lambda can. A final NULL is from
-     * {@link OuterReferences}, whose columns never become constants.
+     * DuckDB evaluates a function of one dictionary column and constants once for each entry. It then reads beyond the result of a
+     * constant COALESCE, but not of a CASE. A final NULL is from {@link OuterReferences}, whose columns never become constants.
      */
-    private String guardConstantCoalesce(Expression.Coalesce coalesce, String sql) {
-        boolean isOuterReference = coalesce.operands().getLast().equals(new Expression.Constant(coalesce.type(), null));
-        return !isOuterReference && Expressions.isRepeatable(coalesce) && origins.mayBecomeConstant(coalesce)
-                ? "invoke(lambda result: result, " + sql + ")"
-                : sql;
+    private boolean mayBecomeConstant(List<Expression> coalescedOperands) {
+        return !(coalescedOperands.getLast() instanceof Expression.Constant last && last.value() == null)
+                && coalescedOperands.stream()
+                        .allMatch(operand -> Expressions.isRepeatable(operand) && !origins.staysVariable(operand));
     }
 
     private String printLet(Expression.Let let) {

@@ -15,7 +15,10 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,40 @@ final class Lowering {
                         ? compareWithElements(comparison, values[0], elements)
                         : null);
         return new Expression.Call(function, arguments);
+    }
+
+    /** Returns a binary search in the items of {@code in}, which are constants. */
+    static Expression lowerInList(Expression.InList in) {
+        List<Object> values = new ArrayList<>();
+        for (Expression item : in.items()) {
+            Optional.ofNullable(((Expression.Constant) item).value()).ifPresent(values::add);
+        }
+        values.sort(Values::compareValues);
+        Boolean resultIfAbsent = values.size() < in.items().size() ? null : Boolean.FALSE;
+        ScalarFunction function = new ScalarFunction(
+                "in list",
+                List.of(in.operand().type()),
+                SqlType.BOOLEAN,
+                Volatility.IMMUTABLE,
+                true,
+                null,
+                (arguments, _) -> Collections.binarySearch(values, arguments[0], Values::compareValues) >= 0
+                        ? Boolean.TRUE
+                        : resultIfAbsent);
+        return new Expression.Call(function, List.of(in.operand()));
+    }
+
+    /** Returns a Java call that yields {@code constant}, so that its value is not part of the SQL text. */
+    static Expression lowerLargeConstant(Expression.Constant constant) {
+        ScalarFunction function = new ScalarFunction(
+                "large constant",
+                List.of(constant.type()),
+                constant.type(),
+                Volatility.IMMUTABLE,
+                true,
+                null,
+                (arguments, _) -> arguments[0]);
+        return new Expression.Call(function, List.of(constant));
     }
 
     /** Returns 1, the index of the only row of a scalar subquery, or fails with 21000 if {@code rowCount} is greater. */

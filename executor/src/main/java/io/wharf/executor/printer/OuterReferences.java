@@ -50,7 +50,7 @@ final class OuterReferences {
                         && !Plans.getFreeSymbols(node).isEmpty());
     }
 
-    private static Plan wrapAll(Plan query) {
+    static Plan wrapAll(Plan query) {
         Set<Symbol> outerSymbols = Plans.getFreeSymbols(query);
         return Plans.rewriteExpressions(
                 query,

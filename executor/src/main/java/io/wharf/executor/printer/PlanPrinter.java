@@ -48,10 +48,11 @@ public final class PlanPrinter {
         this.seriesBlocks = new SeriesBlocks(expressions);
     }
 
-    /** Returns a query whose first columns are the outputs of {@code original}. */
-    public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
+    /** Returns a query whose first columns are the outputs of {@code original}. {@code guardsRangeKeys} is for {@link EvaluationBarriers}. */
+    public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone, boolean guardsRangeKeys) {
         Plan plan = EvaluationBarriers.insertBarriers(
-                OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))));
+                OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))),
+                guardsRangeKeys);
         PlanPrinter printer = new PlanPrinter(target, timeZone, new SymbolOrigins(plan));
         Plans.forEachNode(plan, node -> {
             printer.usedSymbols.addAll(Plans.getReferencedSymbols(node));
@@ -97,7 +98,8 @@ public final class PlanPrinter {
             case Plan.Values values -> createBlock(printValues(values), values.outputs());
             case Plan.TableFunction function -> printTableFunction(function);
             case Plan.Filter filter ->
-                printBlock(filter.input()).addClause(Clause.WHERE, expressions.printCondition(filter.condition()));
+                printBlock(filter.input())
+                        .addClause(Clause.WHERE, expressions.printCondition(filter.condition(), filter.input()));
             case Plan.Project project -> printProject(project);
             case Plan.Join join -> printJoin(join);
             case Plan.Aggregate aggregate -> aggregates.printAggregate(aggregate, printBlock(aggregate.input()));
@@ -243,7 +245,9 @@ public final class PlanPrinter {
         boolean isUnconditional = join.condition().equals(Expressions.TRUE);
         if (expandsRows(join)) {
             SelectBlock rows = expandRows(left, (Plan.TableFunction) join.right(), join.kind() == Plan.JoinKind.LEFT);
-            return isUnconditional ? rows : rows.addClause(Clause.WHERE, expressions.printCondition(join.condition()));
+            return isUnconditional
+                    ? rows
+                    : rows.addClause(Clause.WHERE, expressions.printCondition(join.condition(), join));
         }
         if (join.lateral() && readsLeftInput(join)) {
             // DuckDB accepts only simple conditions on an outer lateral join.
@@ -255,7 +259,7 @@ public final class PlanPrinter {
                 : left.addJoin(
                         join.kind() + " JOIN",
                         printBlock(join.right()),
-                        " ON " + expressions.printCondition(JoinLowering.limitInequalities(join)));
+                        " ON " + expressions.printCondition(JoinLowering.limitInequalities(join), join));
     }
 
     private static SelectBlock printSort(SelectBlock input, List<SortKey> keys) {

@@ -47,7 +47,10 @@ final class SubqueryLowering {
                 }
             }
         });
-        Plan reduced = Plans.rewriteExpressions(plan, part -> ExistsLowering.lowerExists(part, lowering::isCorrelated));
+        Plan reduced = Plans.rewriteExpressions(
+                plan,
+                part -> ExistsLowering.lowerExists(
+                        part, lowering::isCorrelated, new ExistsExtrema(lowering::createSymbol)));
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
         Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(reduced), lowering::lowerArray);
         return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);

@@ -7,6 +7,7 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,10 +29,19 @@ final class SymbolOrigins {
         });
     }
 
-    /** Returns whether {@code expression} has symbols, and filter pushdown can replace all of them by constants. */
-    boolean mayBecomeConstant(Expression expression) {
-        Set<Symbol> symbols = Expressions.getReferencedSymbols(expression);
-        return !symbols.isEmpty() && symbols.stream().allMatch(this::isReplaceable);
+    /** Returns whether {@code expression} is known to read a column even after DuckDB has rewritten it and pushed it down. */
+    boolean staysVariable(Expression expression) {
+        return switch (expression) {
+            case Expression.Column column -> !isReplaceable(column.symbol());
+            case Expression.Cast _, Expression.Call _ -> {
+                List<Expression> operands = Expressions.getOperands(expression).stream()
+                        .filter(operand ->
+                                !(operand instanceof Expression.Constant constant && constant.value() != null))
+                        .toList();
+                yield !operands.isEmpty() && operands.stream().allMatch(this::staysVariable);
+            }
+            default -> false;
+        };
     }
 
     /** Returns whether {@code output} of {@code plan} is a table's column that has passed only filters and projections. */

@@ -101,7 +101,9 @@ public final class ConstantFolder {
 
     private static Expression removeNullOperands(Expression.Coalesce coalesce) {
         Expression nullConstant = new Expression.Constant(coalesce.type(), null);
-        List<Expression> operands = coalesce.operands().stream().filter(operand -> !operand.equals(nullConstant)).toList();
+        List<Expression> operands = coalesce.operands().stream()
+                .filter(operand -> !operand.equals(nullConstant))
+                .toList();
         return operands.isEmpty() ? nullConstant : new Expression.Coalesce(coalesce.type(), operands);
     }
 

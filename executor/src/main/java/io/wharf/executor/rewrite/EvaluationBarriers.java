@@ -41,18 +41,24 @@ public final class EvaluationBarriers {
 
     private final Fallibility fallibility;
     private final ConditionOrder order;
+    private final boolean guardsRangeKeys;
     private final Set<Symbol> usedSymbols = new HashSet<>();
     private int nextSymbolId = FIRST_SYMBOL_ID;
 
-    private EvaluationBarriers(Plan root) {
+    private EvaluationBarriers(Plan root, boolean guardsRangeKeys) {
+        this.guardsRangeKeys = guardsRangeKeys;
         fallibility = new Fallibility(root);
         order = new ConditionOrder(fallibility);
         Plans.forEachNode(root, node -> usedSymbols.addAll(Plans.getReferencedSymbols(node)));
     }
 
-    /** Returns a plan that equals {@code plan} if no condition in it can fail. */
-    public static Plan insertBarriers(Plan plan) {
-        return new EvaluationBarriers(plan).rewriteQuery(plan);
+    /**
+     * Returns a plan that equals {@code plan} if no condition in it can fail.
+     *
+     * @param guardsRangeKeys whether the earlier conjuncts of a join also guard an inequality of integers, which makes it slower
+     */
+    public static Plan insertBarriers(Plan plan, boolean guardsRangeKeys) {
+        return new EvaluationBarriers(plan, guardsRangeKeys).rewriteQuery(plan);
     }
 
     /** As {@link #rewriteNode}, but the result has exactly the outputs of {@code query}. */
@@ -290,11 +296,25 @@ public final class EvaluationBarriers {
                         || (!Expressions.mayRejectInput(conjunct) && !hasEqualityKey(guards, join)));
         List<Expression> operands = new ArrayList<>(
                 guards.stream().filter(guard -> isLocalTo(guard, join)).toList());
-        if (operands.isEmpty() || isJoinKey || !isLocalTo(conjunct, join) || !exposesOutputs(conjunct, join)) {
+        if (operands.isEmpty() || !isLocalTo(conjunct, join) || !exposesOutputs(conjunct, join)) {
             return conjunct;
         }
         operands.add(conjunct);
-        return ConditionOrder.createOrderedConjunction(operands);
+        Expression guarded = ConditionOrder.createOrderedConjunction(operands);
+        return isJoinKey ? guardRangeKey((Expression.Comparison) conjunct, guarded) : guarded;
+    }
+
+    /** Returns {@code key}, or if it needs its guards, {@code guarded} and a key that cannot overflow, if there is one. */
+    private Expression guardRangeKey(Expression.Comparison key, Expression guarded) {
+        if (!guardsRangeKeys
+                || key.operator() == ComparisonOperator.EQUAL
+                || key.operator() == ComparisonOperator.NOT_DISTINCT
+                || !WideKeys.isInteger(key.left())
+                || !Fallibility.canFail(key)) {
+            return key;
+        }
+        Expression wideKey = WideKeys.widenComparison(key);
+        return wideKey.equals(key) ? guarded : new Expression.And(List.of(wideKey, guarded));
     }
 
     /** Returns whether {@code join} has two relations, which one of {@code conjuncts} joins by an equality. */

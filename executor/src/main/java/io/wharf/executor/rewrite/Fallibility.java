@@ -242,7 +242,7 @@ public final class Fallibility {
             case "/", "%", "mod" -> isPositiveInteger(arguments.getLast());
             case "random" -> arguments.isEmpty();
             case JsonbEquality.KEY_FUNCTION -> true;
-            default -> TOTAL_FUNCTIONS.contains(name);
+            default -> TOTAL_FUNCTIONS.contains(name) || name.startsWith(WideKeys.FUNCTION_PREFIX);
         };
     }
 
