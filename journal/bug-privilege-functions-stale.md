@@ -7,7 +7,8 @@ missed a membership from another node for up to 4 s. A session's temporary table
 
 **Cause.** The system tables behind them read the snapshot's access lists and the node's cached roles, unlike the check of a statement.
 
-**Fix.** They read the current roles and the head of the log. A temporary object belongs to its session's role. As in PostgreSQL, `pg_class` still shows the snapshot.
+**Fix.** They read the current roles and the head of the log. A temporary object belongs to its session's role. As in PostgreSQL, `pg_class` and all names are those of the snapshot;
+the first version showed current names, which a model-run tester of the fix found.
 
 **Not changed.** A superuser can read a view whose owner has lost `SELECT` on its table, which PostgreSQL refuses. That reveals nothing, and programs may rely on it.
 

@@ -87,4 +87,14 @@ class ConcurrentGrantTest extends AccessTestBase {
         local.execute("UPDATE accounts SET balance = 0; CREATE TABLE team.accounts AS TABLE accounts");
         remote.expectError("COMMIT", "40001");
     }
+
+    @Test
+    void privilegesKeepTheNamesOfTheSnapshot() {
+        first.execute("BEGIN; TABLE totals");
+        local.execute("ALTER TABLE totals RENAME TO sums");
+        assertThat(
+                        first.query(
+                                "SELECT DISTINCT table_name FROM information_schema.table_privileges WHERE table_schema = 'public'"))
+                .containsExactly("totals");
+    }
 }

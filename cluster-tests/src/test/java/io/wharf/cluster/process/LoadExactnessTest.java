@@ -168,9 +168,14 @@ class LoadExactnessTest {
                 .isEqualTo("-2 days -00:00:01.5\n1 day 02:03:04\n");
     }
 
-    @Test
-    void refusesOffsetInTimeColumn() throws Exception {
-        assertRefused(loadFile("a time", "a\n10:00:00+00\n10:00:00+02\n".getBytes(UTF_8)), "offset of \"10:00:00+02\"");
+    @ParameterizedTest
+    @ValueSource(strings = {"10:00:00+02", "100000+02", "10:00 PM PST", "10:00 Europe/Oslo"})
+    void refusesOffsetInTimeColumn(String value) throws Exception {
+        assertRefused(
+                loadFile(
+                        "a time",
+                        ("a\n10:00:00+00\n10:00 pm\n10:00Z\n2024-01-02 10:00 AM UTC\n" + value).getBytes(UTF_8)),
+                "offset of \"" + value + "\"");
     }
 
     @Test

@@ -120,7 +120,13 @@ final class PrivilegeViews {
             addRows(
                     rows,
                     objects.getRelation(relation),
-                    Map.of("object_oid", oids.getRelationOid(relation), "schema_name", relation.schemaName()));
+                    Map.of(
+                            "object_oid",
+                            oids.getRelationOid(relation),
+                            "schema_name",
+                            relation.schemaName(),
+                            "object_name",
+                            relation.name()));
         }
         return rows;
     }
@@ -177,7 +183,7 @@ final class PrivilegeViews {
                 .forEach((grantee, privileges) -> privileges.forEach(privilege -> {
                     Map<String, Object> row = new HashMap<>(identity);
                     row.put("object_type", object.kind().getDisplayName());
-                    row.put("object_name", object.name());
+                    row.putIfAbsent("object_name", object.name());
                     row.put("owner_name", ownerName);
                     row.put("grantee", grantee.equals(AccessList.PUBLIC) ? "PUBLIC" : grantee);
                     row.put("privilege_type", privilege.name());

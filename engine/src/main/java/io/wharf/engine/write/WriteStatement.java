@@ -261,6 +261,12 @@ public final class WriteStatement {
                 scope.planSchemaChange(command, workspace.getSnapshot().getCatalog());
         lastSchemaChange = schemaChange;
         Workspace changed = schemaChange == null ? workspace : workspace.applySchemaChanges(schemaChange.changes());
+        if (schemaChange != null) {
+            DefinitionLimit.checkChanges(
+                    schemaChange.changes(),
+                    workspace.getSnapshot().getCatalog(),
+                    changed.getSnapshot().getCatalog());
+        }
         if (write == null) {
             Objects.requireNonNull(schemaChange);
             setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, null, schemaChange.notices()));
