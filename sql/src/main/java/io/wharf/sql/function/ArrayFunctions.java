@@ -163,6 +163,9 @@ final class ArrayFunctions {
     /** Returns whether {@code element} is not distinct from argument 1 of {@code call}. */
     private static boolean isSearchedValue(@Nullable Object element, Arguments call) {
         Object value = call.findValue(1);
+        if (value instanceof String json && call.getType(1).equals(SqlType.JSONB)) {
+            JsonValues.reportScan(json);
+        }
         return (element == null || value == null)
                 ? Objects.equals(element, value)
                 : Values.compareValues(

@@ -1,6 +1,7 @@
 package io.wharf.sql.function;
 
 import com.google.common.primitives.Ints;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -25,7 +26,14 @@ final class JsonValues {
 
     private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
 
+    private static final int CHARACTERS_PER_STEP = 16;
+
     private JsonValues() {}
+
+    /** A cancellation point for a function that scans {@code json} repeatedly. */
+    static void reportScan(String json) {
+        CancellationPoints.reportSteps(1L + json.length() / CHARACTERS_PER_STEP);
+    }
 
     /** Throws if a string anywhere in the valid JSON {@code json} has an escape that no text value can hold. */
     static void checkEscapes(String json) {
@@ -91,6 +99,7 @@ final class JsonValues {
             if (current == null || step == null) {
                 return null;
             }
+            reportScan(current);
             Integer index = parsePathIndex((String) step);
             current = index != null && hasType(current, "array")
                     ? findElement(current, index)

@@ -9,13 +9,15 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,18 +111,18 @@ public final class JsonbFunctions {
     }
 
     /** Returns the non-NULL names of a text or a text array. */
-    private static List<String> listNames(Object value) {
+    private static Set<String> listNames(Object value) {
         return value instanceof List<?> names
                 ? names.stream()
                         .filter(Objects::nonNull)
                         .map(String.class::cast)
-                        .toList()
-                : List.of((String) value);
+                        .collect(Collectors.toSet())
+                : Set.of((String) value);
     }
 
     /** Returns the keys of an object, or else the strings at the top level. */
-    private static List<String> listKeys(String json) {
-        List<String> keys = new ArrayList<>();
+    private static Set<String> listKeys(String json) {
+        Set<String> keys = new HashSet<>();
         for (JsonCursor cursor = new JsonCursor(isScalar(json) ? "[" + json + "]" : json); cursor.advanceChild(); ) {
             if (cursor.isObject()) {
                 keys.add(cursor.getKey());
@@ -164,6 +166,7 @@ public final class JsonbFunctions {
     }
 
     private static boolean containsChild(String container, String key, String value) {
+        JsonValues.reportScan(container);
         if (container.charAt(0) == '{') {
             String member = JsonValues.findUniqueMember(container, key);
             return member != null && containsValue(member, value);
@@ -193,7 +196,7 @@ public final class JsonbFunctions {
                 : wrapInArray(left).addAll(wrapInArray(right));
     }
 
-    private static void removeKeys(JsonNode container, List<String> keys) {
+    private static void removeKeys(JsonNode container, Set<String> keys) {
         if (container instanceof ObjectNode object) {
             object.remove(keys);
         } else {
