@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
@@ -15,10 +16,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -28,7 +32,12 @@ final class ObjectTransfers {
     private static final int READ_BUFFER_BYTES = 1 << 18;
     private static final int LISTED_KEY_COUNT = 1000;
 
+    private static final int MAX_ABANDONED_READ_COUNT = 16;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
     private final ObjectStore store;
+    /** The running range reads of cancelled statements, which no admission counts. */
+    private final AtomicInteger abandonedReadCount = new AtomicInteger();
 
     ObjectTransfers(ObjectStore store) {
         this.store = store;
@@ -70,7 +79,7 @@ final class ObjectTransfers {
     /** The caller verifies the content if the object has a trailer. */
     List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
         String key = object.getKey();
-        List<ByteString> contents = Cancellation.callCancellably(() -> callStore(
+        List<ByteString> contents = readCancellably(() -> callStore(
                         key,
                         () -> store.getRanges(
                                 key,
@@ -87,6 +96,26 @@ final class ObjectTransfers {
         return contents.stream()
                 .map(content -> content.asReadOnlyByteBuffer().slice())
                 .toList();
+    }
+
+    /** Like {@link Cancellation#callCancellably(Supplier)}, but first waits while too many abandoned reads are running. */
+    private <T> T readCancellably(Supplier<T> read) {
+        if (Cancellation.findCurrent() == null) {
+            return read.get();
+        }
+        Cancellation.checkWait();
+        while (abandonedReadCount.get() >= MAX_ABANDONED_READ_COUNT) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+            Cancellation.checkWait();
+        }
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
+        try {
+            return Cancellation.awaitCancellably(result);
+        } catch (WharfException failure) {
+            abandonedReadCount.incrementAndGet();
+            var _ = result.whenComplete((_, _) -> abandonedReadCount.decrementAndGet());
+            throw failure;
+        }
     }
 
     /** Returns those of {@code keys} that the store does not have. One listed page decides at least one key, and usually many. */

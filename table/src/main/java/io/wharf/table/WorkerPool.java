@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.common.Cancellation;
+import io.wharf.common.WharfException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,7 +39,13 @@ final class WorkerPool implements AutoCloseable {
         List<CompletableFuture<R>> futures = inputs.stream()
                 .map(input -> submitTask(() -> function.apply(input)))
                 .toList();
-        return futures.stream().map(Cancellation::awaitCancellably).toList();
+        try {
+            return futures.stream().map(Cancellation::awaitCancellably).toList();
+        } catch (WharfException failure) {
+            // The tasks that have not started are skipped.
+            futures.forEach(future -> future.completeExceptionally(failure));
+            throw failure;
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.wharf.executor.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.wharf.common.Cancellation;
@@ -21,6 +22,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,15 +62,41 @@ class ColdColumnOverloadTest {
         }
     }
 
+    @Test
+    void skipsTheQueuedReadsOfACancelledStatement(@TempDir Path directory) {
+        AtomicInteger readCount = new AtomicInteger();
+        try (MutatingDatabase database = new MutatingDatabase(directory, 1);
+                ColumnCache columns = new ColumnCache(
+                        Reflection.newProxy(DataFileCache.class, (_, method, arguments) -> {
+                            readCount.addAndGet(method.getName().equals("readRows") ? 1 : 0);
+                            return method.invoke(database.getFileCache(), arguments);
+                        }),
+                        new ColumnCache.Settings(directory.resolve("columns"), 1 << 30, 1 << 26, Duration.ZERO))) {
+            TableSnapshot table = database.getSnapshot().getTable(1);
+            Cancellation cancellation = new Cancellation();
+            cancellation.cancel(new WharfException(SqlState.QUERY_CANCELED, "injected cancellation"));
+            for (int count = 0; count < 100; count++) {
+                assertThatThrownBy(() -> readColumn(columns.getTable(1), table, false, cancellation))
+                        .hasMessage("injected cancellation");
+            }
+            readColumn(columns.getTable(1), table, false);
+            assertThat(readCount).hasValue(1);
+        }
+    }
+
     private static void readColumn(TableCache cache, TableSnapshot table, boolean isScan) {
+        readColumn(cache, table, isScan, new Cancellation());
+    }
+
+    private static void readColumn(TableCache cache, TableSnapshot table, boolean isScan, Cancellation cancellation) {
         SegmentReader file = cache.openSegment(table.getSegments().getLast());
         List<ColumnUse> uses =
                 List.of(new ColumnUse(table.getDefinition().columns().getFirst(), ColumnUse.Kind.VALUES));
         if (isScan) {
-            cache.admitScan(table, List.of(file), uses, new Cancellation());
+            cache.admitScan(table, List.of(file), uses, cancellation);
         } else {
             List<TableCache.SegmentRows> rows = List.of(new TableCache.SegmentRows(file, IntArrayList.of(0)));
-            assertThat(cache.admitLookup(table, rows, uses, new Cancellation())).hasSize(1);
+            assertThat(cache.admitLookup(table, rows, uses, cancellation)).hasSize(1);
         }
     }
 

@@ -83,7 +83,8 @@ final class ColdLookups {
                         .thenComposeAsync(
                                 _ -> {
                                     try {
-                                        return startRead(file, rows, demand, enqueueTimeNanos);
+                                        cancellation.throwIfCancelled();
+                                        return startRead(file, rows, demand, enqueueTimeNanos, cancellation);
                                     } finally {
                                         readPermits.release();
                                     }
@@ -111,22 +112,27 @@ final class ColdLookups {
 
     /** During congestion, further reads would only delay the loads, so a read waits for its file's download or amortized load. */
     private CompletableFuture<TableCache.SegmentRows> startRead(
-            FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, long enqueueTimeNanos) {
+            FileStructures file,
+            TableCache.SegmentRows rows,
+            ColumnDemand demand,
+            long enqueueTimeNanos,
+            Cancellation cancellation) {
         if (detectCongestion(enqueueTimeNanos)) {
             boolean isAmortized = recordRead(file, demand, System.nanoTime() - enqueueTimeNanos, 0);
             CompletableFuture<Void> transfer = transfers.get(file);
             if (transfer != null && !cache.getFiles().isCached(file.getFile())) {
                 return transfer.thenApplyAsync(
-                        _ -> readFileRows(file, rows, demand), cache.getPools().getRowReaders());
+                        _ -> readFileRows(file, rows, demand, cancellation),
+                        cache.getPools().getRowReaders());
             }
             if (transfer != null && isAmortized) {
                 return file.requestStructures(demand.uses(), file.estimateMissingBytes(demand.uses()))
                         .handleAsync(
-                                (_, _) -> readFileRows(file, rows, demand),
+                                (_, _) -> readFileRows(file, rows, demand, cancellation),
                                 cache.getPools().getRowReaders());
             }
         }
-        return CompletableFuture.completedFuture(readFileRows(file, rows, demand));
+        return CompletableFuture.completedFuture(readFileRows(file, rows, demand, cancellation));
     }
 
     private synchronized boolean detectCongestion(long enqueueTimeNanos) {
@@ -139,7 +145,9 @@ final class ColdLookups {
         return congestionEndNanos - nowNanos > 0;
     }
 
-    private TableCache.SegmentRows readFileRows(FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand) {
+    private TableCache.SegmentRows readFileRows(
+            FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, Cancellation cancellation) {
+        cancellation.throwIfCancelled();
         if (file.recordDemand(demand)) {
             return rows;
         }

@@ -1,0 +1,58 @@
+package io.wharf.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Statements that time out leave a bounded amount of work behind. */
+class AbandonedReadTest {
+    private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+    private final AtomicInteger readCount = new AtomicInteger();
+
+    @Test
+    void limitsRunningRangeReads() {
+        ObjectTransfers transfers = new ObjectTransfers(Reflection.newProxy(ObjectStore.class, (_, _, _) -> {
+            readCount.incrementAndGet();
+            release.join();
+            return Optional.of(List.of());
+        }));
+        Supplier<?> read =
+                () -> transfers.downloadRanges(ObjectTransfers.describeBytes("key", ByteString.EMPTY), List.of());
+        for (int count = 0; count < 50; count++) {
+            expectTimeout(read);
+        }
+        release.complete(true);
+        assertThat(readCount).hasValueLessThanOrEqualTo(16);
+        assertThat(new Cancellation().runWithCancellableWaits(read)).isEqualTo(List.of());
+    }
+
+    @Test
+    void skipsQueuedTasks() {
+        try (WorkerPool pool = new WorkerPool("reader", 1)) {
+            var _ = pool.submitTask(release::join);
+            expectTimeout(() -> pool.mapInParallel(List.of(1, 1), readCount::addAndGet));
+            release.complete(true);
+            assertThat(pool.submitTask(readCount::get).join()).isZero();
+        }
+    }
+
+    private static void expectTimeout(Supplier<?> work) {
+        Cancellation cancellation = new Cancellation();
+        WharfException reason = new WharfException(SqlState.QUERY_CANCELED, "injected timeout");
+        CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS).execute(() -> cancellation.cancel(reason));
+        assertThatThrownBy(() -> cancellation.runWithCancellableWaits(work)).isSameAs(reason);
+    }
+}
