@@ -8,6 +8,8 @@
 
 **Fix.** Queued reads of rows and key indexes are skipped after a cancellation. While 16 range reads of cancelled statements are running, a statement waits before it starts another on its own thread.
 
+Reads that have started still finish. In three runs, the node downloaded 75 to 133 MiB after the load, and the next lookup took 3.4 to 6.0 s.
+
 **Cost.** That wait, on a node whose statements time out.
 
 **Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`.
