@@ -8,6 +8,8 @@
 
 **Fix.** A rollback to the refused name is 3B001, so the block stays failed. Creating the savepoint despite the error was rejected: a client that means the earlier one would keep too much.
 
+A model-run tester of this fix found that the driver's `commit()` then returned normally, with nothing stored. `COMMIT` now gets the error too.
+
 **Cost.** Such a client must repeat its transaction.
 
 **Test.** `SessionHeapTest.refusedSavepointHidesEarlierOneOfItsName`.

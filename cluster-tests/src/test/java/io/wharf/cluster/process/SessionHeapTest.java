@@ -157,6 +157,7 @@ class SessionHeapTest {
         assertThatThrownBy(() -> repeatInBlock(10_000, "SAVEPOINT s; SET LOCAL a.b = 1;".repeat(50)))
                 .hasFieldOrPropertyWithValue("SQLState", "53000");
         assertThatThrownBy(() -> repeatInBlock(1, "ROLLBACK TO s")).hasFieldOrPropertyWithValue("SQLState", "3B001");
+        assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "3B001");
     }
 
     @Test

@@ -112,7 +112,10 @@ final class UtilityExecutor {
                 transactions.beginBlock(begin.mode());
                 yield begin.commandTag();
             }
-            case Command.Commit _ -> endTransaction(transactions.getStatus() != TransactionStatus.FAILED);
+            case Command.Commit _ -> {
+                transactions.checkRefusedSavepoint();
+                yield endTransaction(transactions.getStatus() != TransactionStatus.FAILED);
+            }
             case Command.Rollback _ -> endTransaction(false);
             case Command.SetTransaction set -> {
                 setTransactionMode(set, endsTransaction);

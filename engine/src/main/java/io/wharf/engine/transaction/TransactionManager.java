@@ -115,6 +115,24 @@ public final class TransactionManager {
         }
     }
 
+    /** Fails a COMMIT after a refused savepoint. A driver that saves each statement would take the usual silent rollback for success. */
+    public void checkRefusedSavepoint() {
+        String name = refusedSavepointName;
+        if (name != null) {
+            rollbackTransaction();
+            throw createSavepointError(name);
+        }
+    }
+
+    private static WharfException createSavepointError(String name) {
+        return new WharfException(
+                        SqlState.INVALID_SAVEPOINT_SPECIFICATION,
+                        "savepoint \"%s\" was not created, because the node's savepoints exceed their heap limit"
+                                .formatted(name))
+                .withHint(
+                        "Repeat the transaction, and release savepoints that are no longer needed. In pgjdbc, set cleanupSavepoints=true.");
+    }
+
     public void rollbackTransaction() {
         finishTransaction(false);
     }
@@ -160,12 +178,7 @@ public final class TransactionManager {
     public void rollbackToSavepoint(String name) {
         requireBlock("ROLLBACK TO SAVEPOINT");
         if (name.equals(refusedSavepointName)) {
-            throw new WharfException(
-                            SqlState.INVALID_SAVEPOINT_SPECIFICATION,
-                            "savepoint \"%s\" was not created, because the node's savepoints exceed their heap limit"
-                                    .formatted(name))
-                    .withHint(
-                            "Roll back the transaction, and release savepoints that are no longer needed. In pgjdbc, set cleanupSavepoints=true.");
+            throw createSavepointError(name);
         }
         removeSavepoints(findSavepointIndex(name) + 1);
         refusedSavepointName = null;
