@@ -16,3 +16,13 @@ SELECT count(*), sum(amount) FROM amounts;
 SELECT a.attribute_id, sum(amount), sum(share) FROM typed JOIN attributes a USING (attribute_id) LEFT JOIN (SELECT id AS other_id, coalesce(8 / id, 7) AS share FROM facts) o ON other_id = a.attribute_id WHERE is_number GROUP BY 1;
 -- A row that the join keeps still fails.
 SELECT sum(amount) FROM attributes JOIN typed USING (attribute_id);
+-- Filters, subqueries and lateral joins remove rows too.
+CREATE VIEW even AS SELECT * FROM typed WHERE id % 2 = 0;
+CREATE VIEW listed AS SELECT * FROM typed WHERE attribute_id IN (SELECT attribute_id FROM attributes WHERE is_number);
+SELECT sum(amount) FROM even;
+SELECT sum(amount) FROM listed;
+SELECT sum(amount) FROM typed t WHERE NOT EXISTS (SELECT FROM attributes WHERE NOT is_number AND attribute_id = t.attribute_id);
+SELECT (SELECT sum(amount) FROM typed JOIN attributes USING (attribute_id) WHERE is_number);
+SELECT attribute_id, (SELECT sum(amount) FROM typed WHERE attribute_id = a.attribute_id) FROM attributes a WHERE is_number;
+SELECT sum(amount) FROM typed t, LATERAL (SELECT FROM attributes WHERE is_number AND attribute_id = t.attribute_id) a;
+SELECT sum(CASE WHEN id % 2 = 0 THEN amount END) FROM typed;

@@ -21,18 +21,18 @@ public final class LateProjections {
     /** {@code rows} has the operands of {@code definitions} instead of their symbols. */
     private record Deferred(Plan rows, Map<Symbol, Expression> definitions) {}
 
-    private boolean crossesJoin;
+    private boolean skipsRows;
 
     private LateProjections() {}
 
-    /** Returns empty if no column moves above a join. */
+    /** Returns empty if no column moves above a join, a filter or a CASE. */
     public static Optional<Plan> rewritePlan(Plan plan) {
         if (definesSymbolTwice(plan)) {
             return Optional.empty();
         }
         LateProjections rewriter = new LateProjections();
         Plan rewritten = rewriter.computeOutputs(plan);
-        return rewriter.crossesJoin ? Optional.of(rewritten) : Optional.empty();
+        return rewriter.skipsRows ? Optional.of(rewritten) : Optional.empty();
     }
 
     /** The operands of one copy of a repeated subtree could be confused with the columns of another. */
@@ -63,16 +63,23 @@ public final class LateProjections {
                 outputs);
     }
 
-    private Deferred deferColumns(Plan plan) {
+    private Expression rewriteSubqueries(Expression expression) {
+        return Expressions.mapSubquery(
+                Expressions.mapOperands(expression, this::rewriteSubqueries), this::computeOutputs);
+    }
+
+    private Deferred deferColumns(Plan original) {
+        Plan plan = Plans.mapExpressions(original, this::rewriteSubqueries);
         return switch (plan) {
             case Plan.Project project -> deferAssignments(project);
             case Plan.Filter filter -> {
                 Deferred input = deferColumns(filter.input());
+                skipsRows |= !input.definitions.isEmpty();
                 yield new Deferred(
                         new Plan.Filter(input.rows, Expressions.replaceColumns(filter.condition(), input.definitions)),
                         input.definitions);
             }
-            case Plan.Join join when !join.lateral() -> deferAboveJoin(join);
+            case Plan.Join join when !join.ordered() -> deferAboveJoin(join);
             default -> new Deferred(Plans.mapInputs(plan, this::computeOutputs), Map.of());
         };
     }
@@ -84,6 +91,7 @@ public final class LateProjections {
         Map<Symbol, Expression> definitions = new HashMap<>();
         for (Plan.Assignment assignment : project.assignments()) {
             Expression value = Expressions.replaceColumns(assignment.expression(), input.definitions);
+            skipsRows |= value instanceof Expression.Case && !value.equals(assignment.expression());
             List<Symbol> operands = List.copyOf(Expressions.getReferencedSymbols(value));
             if (Expressions.mayRejectInput(value)
                     && Expressions.isRepeatable(value)
@@ -102,13 +110,19 @@ public final class LateProjections {
     private Deferred deferAboveJoin(Plan.Join join) {
         boolean isFull = join.kind() == Plan.JoinKind.FULL;
         Deferred left = deferJoinInput(join.left(), isFull || join.kind() == Plan.JoinKind.RIGHT);
-        Deferred right = deferJoinInput(join.right(), isFull || join.kind() == Plan.JoinKind.LEFT);
+        Plan rightInput = join.lateral()
+                ? Plans.rewriteExpressions(
+                        join.right(),
+                        node -> node instanceof Expression.Column
+                                ? Expressions.replaceColumns(node, left.definitions)
+                                : node)
+                : join.right();
+        Deferred right = deferJoinInput(rightInput, isFull || join.kind() == Plan.JoinKind.LEFT);
         Map<Symbol, Expression> definitions = new HashMap<>(left.definitions);
         definitions.putAll(right.definitions);
-        crossesJoin |= !definitions.isEmpty();
+        skipsRows |= !definitions.isEmpty();
         Expression condition = Expressions.replaceColumns(join.condition(), definitions);
-        return new Deferred(
-                new Plan.Join(join.kind(), left.rows, right.rows, condition, false, join.ordered()), definitions);
+        return new Deferred(new Plan.Join(join.kind(), left.rows, right.rows, condition, join.lateral()), definitions);
     }
 
     private Deferred deferJoinInput(Plan input, boolean isNullExtended) {

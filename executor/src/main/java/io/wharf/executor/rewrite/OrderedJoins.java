@@ -26,7 +26,7 @@ public final class OrderedJoins {
                 : plan;
     }
 
-    /** Returns whether an ORDER BY, a VALUES list or a function may decide the order of rows with equal keys in an ordered join of {@code plan}. */
+    /** Returns whether an ORDER BY, a window, a VALUES list or a function may decide the order of rows with equal keys in an ordered join of {@code plan}. */
     public static boolean dependsOnSort(Plan plan) {
         return Plans.containsNode(plan, node -> needsOrder(node) && isSorted(((Plan.Join) node).left()));
     }
@@ -48,6 +48,7 @@ public final class OrderedJoins {
         return Plans.containsNode(
                 plan,
                 node -> node instanceof Plan.Sort
+                        || node instanceof Plan.Window
                         || node instanceof Plan.TableFunction
                         || (node instanceof Plan.Values values && values.rows().size() > 1));
     }
