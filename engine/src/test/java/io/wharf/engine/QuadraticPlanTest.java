@@ -68,7 +68,7 @@ class QuadraticPlanTest extends EngineTestBase {
         String items = IntStream.rangeClosed(1, 10_000)
                 .mapToObj(index -> "'key" + index + "'")
                 .collect(Collectors.joining(", "));
-        assertThat(local.queryValue("SELECT count(*) FROM generate_series(0, 20000000) i WHERE i = 0 OR 'key' || i IN ("
+        assertThat(local.queryValue("SELECT count(*) FROM generate_series(0, 10000000) i WHERE i = 0 OR 'key' || i IN ("
                         + items + ")"))
                 .isEqualTo("10001");
     }

@@ -32,6 +32,13 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void filterGuardsComputedColumnBelowUnion() throws SQLException {
+        assertThat(queryValue("""
+                SELECT max(ratio) FROM (SELECT i, 100 / i AS ratio FROM generate_series(0, 9) i UNION ALL SELECT 1, 1) r WHERE i % 5 <> 0""")).isEqualTo("100");
+    }
+
+    @Test
     @KnownIssue(failurePattern = "integer out of range")
     void inequalityGuardsKeyOfExists() throws SQLException {
         assertThat(queryValue("""

@@ -81,11 +81,38 @@ public final class EvaluationBarriers {
             case Plan.Filter filter
             when exposesOutputs(filter.condition(), filter) ->
                 applyConjuncts(filter.input(), order.splitCondition(filter.condition()));
+            case Plan.Filter filter -> pushGuard(filter.input(), filter.condition());
             case Plan.Join join
             when exposesOutputs(join.condition(), join) ->
                 rewriteJoin(join, order.splitCondition(join.condition()), List.of());
             default -> node;
         };
+    }
+
+    /**
+     * Filters {@code input} by the infallible {@code condition}, below the projections of its fallible outputs. DuckDB would leave
+     * it above them if it has a function that DuckDB takes as fallible, such as {@code %} or any Java call.
+     */
+    private Plan pushGuard(Plan input, Expression condition) {
+        if (input.outputs().stream().anyMatch(fallibility::hasFallibleDefinition) && isLocalTo(condition, input)) {
+            if (input instanceof Plan.Filter(Plan.Project project, Expression innerCondition)) {
+                return new Plan.Filter(pushGuard(project, condition), innerCondition);
+            } else if (input instanceof Plan.Project project) {
+                Expression inlined = Expressions.replaceColumns(condition, indexDefinitions(project));
+                if (isLocalTo(inlined, project.input())
+                        && Plans.getExpressions(project).stream().allMatch(Expressions::isRepeatable)
+                        && countNodes(inlined) - countNodes(condition) <= MAX_INLINED_NODE_COUNT) {
+                    return new Plan.Project(pushGuard(project.input(), inlined), project.assignments());
+                }
+            }
+        }
+        return new Plan.Filter(input, condition);
+    }
+
+    private static Map<Symbol, Expression> indexDefinitions(Plan.Project project) {
+        Map<Symbol, Expression> definitions = new HashMap<>();
+        project.assignments().forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
+        return definitions;
     }
 
     private Expression rewriteSubqueries(Expression expression) {
@@ -125,8 +152,7 @@ public final class EvaluationBarriers {
     /** Applies the conjuncts that cannot fail, and then each other one above its own barrier. */
     private Plan applyInOrder(Plan input, List<Expression> conjuncts) {
         if (input instanceof Plan.Project project && needsInlining(project, conjuncts)) {
-            Map<Symbol, Expression> definitions = new HashMap<>();
-            project.assignments().forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
+            Map<Symbol, Expression> definitions = indexDefinitions(project);
             List<Expression> inlined = conjuncts.stream()
                     .map(conjunct -> Expressions.replaceColumns(conjunct, definitions))
                     .toList();
