@@ -10,7 +10,7 @@
 
 **Rejected.** Deleting a partial upload at its first refusal. A full node that fetches a missing blob would then download its beginning without end.
 
-**Limit.** Each attempt still fills storage until its uploads are deleted, and each table has its own attempts.
+**Limit.** Each attempt still fills storage until its uploads are deleted, and each table has its own attempts. In one of two runs with the fix, an attempt kept it full for over 2 minutes instead of one. The cause is not known. One suspect is a blob that only one node sealed, which stays until the next scrubbing pass.
 
 **Cost.** After space is freed, a table's compaction can wait for up to 17 minutes.
 
