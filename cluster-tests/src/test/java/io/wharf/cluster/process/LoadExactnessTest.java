@@ -134,6 +134,26 @@ class LoadExactnessTest {
     }
 
     @Test
+    void possibleThousandsInParquetListNeedDecimalMark() throws Exception {
+        Path file = directory.resolve("list.parquet");
+        cluster.runWharf("export", "--query=SELECT ARRAY['25.000'] AS a, ARRAY[1.125::float8] AS b", file.toString());
+        assertRefused(loadPath("a int[], b numeric(8,3)[]", file), "--decimal-mark");
+        loadPath("a text[], b numeric(8,3)[]", file).getCheckedOutput();
+        loadPath("a int[], b numeric(8,3)[]", file, "--decimal-mark=comma").getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "TABLE target")).isEqualTo("{25000}|{1.125}\n");
+    }
+
+    @Test
+    void possibleThousandsInDirectoryNeedDecimalPoint() throws Exception {
+        Path partition = Files.createDirectories(directory.resolve("thousands/b=25.000"));
+        Files.writeString(partition.resolve("0.csv"), "a\n1\n");
+        assertRefused(loadPath("a int, b int", partition), "--decimal-mark point");
+        assertRefused(loadPath("a int, b int", partition, "--decimal-mark=comma"), "--decimal-mark point");
+        loadPath("a int, b int", partition, "--decimal-mark=point").getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "TABLE target")).isEqualTo("1|25\n");
+    }
+
+    @Test
     void verifiesPageChecksums() throws Exception {
         byte[] content = Resources.toByteArray(Resources.getResource("load/page-checksums.parquet"));
         assertThat(loadFile("a bigint", content).getCheckedOutput()).contains("Loaded 100 rows");

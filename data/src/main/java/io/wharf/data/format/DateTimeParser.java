@@ -44,6 +44,8 @@ final class DateTimeParser {
 
     private boolean hasMonthWord;
     private boolean hasZoneAbbreviation;
+    private boolean hasPosixZone;
+    private boolean hasIrregularCompactDate;
     private @Nullable Prefix prefix;
     private @Nullable Long timeMicros;
     private @Nullable Long specialValue;
@@ -70,7 +72,8 @@ final class DateTimeParser {
                 parser.date.swapDayAndMonth();
             }
             TypeKind exactKind = parser.findExactKind();
-            return new DateTimeInput(exactKind, parser.computeValue(exactKind));
+            return new DateTimeInput(
+                    exactKind, parser.computeValue(exactKind), parser.hasPosixZone, parser.hasIrregularCompactDate);
         });
     }
 
@@ -133,6 +136,7 @@ final class DateTimeParser {
             readDelimitedDate(compound);
         } else if (numberPrefix == null && !Character.isDigit(compound.charAt(0))) {
             zone = assignOnce(zone, new ZoneReference(TimeZones.parseZone(compound)));
+            hasPosixZone = TimeZones.findCanonicalName(compound).isEmpty();
         } else {
             Matcher parts = NUMBER_WITH_OFFSET.matcher(compound);
             checkSyntax(parts.matches());
@@ -192,6 +196,7 @@ final class DateTimeParser {
     private void readCompactNumber(String number) {
         if (kind != TypeKind.TIME && !date.isComplete() && number.length() >= 6 && !number.contains(".")) {
             checkSyntax(date.addCompactDate(number));
+            hasIrregularCompactDate = number.length() != 6 && number.length() != 8;
         } else {
             Matcher fields = COMPACT_TIME.matcher(number);
             checkSyntax(timeMicros == null && fields.matches());

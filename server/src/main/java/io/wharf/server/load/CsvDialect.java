@@ -33,7 +33,12 @@ public record CsvDialect(
     private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0+$");
     private static final Pattern SIX_DIGIT_DATE = Pattern.compile("\\W*\\d{6}(?![\\d-])");
     /** A number with separators, other than the seconds of a time. */
-    private static final Pattern INTERVAL_QUANTITY = Pattern.compile("(?<![\\d:.,])\\d++(?:[.,]\\d++)++");
+    private static final Pattern INTERVAL_QUANTITY =
+            Pattern.compile("(?<![\\d:.,])(?:\\d++|(?<!\\p{L})(?=,))(?:[.,]\\d++)++");
+
+    /** COPY ignores most punctuation in an interval, and reads the 1 of {@code 1 000 hours} as days. */
+    private static final Pattern AMBIGUOUS_INTERVAL =
+            Pattern.compile("[\\p{Punct}&&[^-+.:,@=\"]]|(?<![\\d:.]|\\d-)\\d[\\d.]*+[\\s,]++[\\d.]++\\s*+\\p{L}");
 
     /** .NET and PowerShell separate the days of a duration from its time with a point. */
     private static final Pattern DAYS_AND_TIME = Pattern.compile("^(-?)(\\d++)\\.(?=\\d\\d?:\\d)");
@@ -123,6 +128,10 @@ public record CsvDialect(
             }
             return convertNumber(quantity.group());
         });
+        if (AMBIGUOUS_INTERVAL.matcher(converted).find()) {
+            throw new UsageException(
+                    "the interval \"" + value + "\" has a number without a unit, or punctuation that would be ignored");
+        }
         return SECONDS_COMMA.matcher(converted).replaceAll(".");
     }
 
@@ -137,6 +146,13 @@ public record CsvDialect(
         }
         DateTimeInput input = DateTimeInput.parseText(
                 OFFSET_PREFIX.matcher(value).replaceFirst(""), kind, timeZone, () -> isDayFirst(field));
+        if (input.hasPosixZone()) {
+            throw new UsageException("ISO 8601 and PostgreSQL disagree on the sign of the offset in \"" + field
+                    + "\"; write either a zone name, or a space and an offset such as -05:00");
+        }
+        if (input.hasIrregularCompactDate()) {
+            throw new UsageException("\"" + field + "\" is not a date of the form YYYYMMDD; add separators");
+        }
         return ScalarConversions.convertDateTime(
                 TextFormat.formatValue(input.value(), SqlType.of(input.kind()), ZoneOffset.UTC),
                 input.kind(),

@@ -38,6 +38,7 @@ final class CsvFile implements InputFile {
     private final long sizeBytes;
     private final CountingInputStream input;
     private final CsvHeader header;
+    private final RepeatedHeaderCheck repeatedHeaderCheck;
     private final List<Field> fields;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
@@ -73,6 +74,7 @@ final class CsvFile implements InputFile {
         } catch (CharacterCodingException exception) {
             throw createEncodingError(exception);
         }
+        repeatedHeaderCheck = new RepeatedHeaderCheck(header, table);
         fields = table.matchColumns(header.names()).entrySet().stream()
                 .map(entry -> new Field(entry.getKey(), entry.getValue(), createPointCheck(entry.getValue())))
                 .toList();
@@ -184,7 +186,7 @@ final class CsvFile implements InputFile {
             throw new UsageException("line " + lineNumber + ": there are " + record.size()
                     + " fields, but the header has " + fieldCount);
         }
-        if (header.isRepeatedBy(record)) {
+        if (repeatedHeaderCheck.isHeader(record)) {
             throw new UsageException(
                     "line " + lineNumber + " repeats the header; remove it, or pass the concatenated files separately");
         }

@@ -1,7 +1,6 @@
 package io.wharf.server.load;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Strings;
 import io.wharf.server.UsageException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -11,8 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.apache.commons.csv.CSVRecord;
 
 /**
  * The record near the start of a CSV file that names the most columns of the table.
@@ -25,12 +22,9 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
     private static final int MAX_LINE_NUMBER = 20;
     private static final int SEARCH_LENGTH = 1 << 17;
     private static final String BYTE_ORDER_MARK = "\uFEFF";
-    private static final CharMatcher NAME_PADDING = CharMatcher.anyOf(BYTE_ORDER_MARK + "\" ");
 
     /** Within an unquoted field, this shows that the record has another delimiter. */
     private static final Pattern OPENING_QUOTE = Pattern.compile("(^|[,;\t|]) *\"");
-
-    private static final Pattern NUMBER_OR_DATE = Pattern.compile("[-+.]?\\d[-+\\d.,/: TZeE]*");
 
     /** Leaves {@code reader} at the line after the header. */
     static CsvHeader readHeader(BufferedReader reader, TargetTable table) throws IOException {
@@ -59,24 +53,11 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
                             : "none of the first " + MAX_LINE_NUMBER + " lines is a header that names a column; "
                                     + table.describeColumns());
         }
-        best.rejectEarlierRows(records, table);
+        best.rejectEarlierRows(records, lines, table);
         for (int lineNumber = 1; lineNumber <= best.endLineNumber; lineNumber++) {
             reader.readLine();
         }
         return best;
-    }
-
-    /** Letter case and order do not matter. A single column can have its own name as a value. */
-    boolean isRepeatedBy(CSVRecord record) {
-        List<String> missingNames = new ArrayList<>(names);
-        return names.size() > 1
-                && IntStream.range(0, names.size())
-                        .mapToObj(index -> NAME_PADDING.trimFrom(Strings.nullToEmpty(record.get(index))))
-                        .allMatch(field -> missingNames.stream()
-                                .filter(field::equalsIgnoreCase)
-                                .findFirst()
-                                .map(missingNames::remove)
-                                .orElse(false));
     }
 
     int countTitleLines() {
@@ -84,13 +65,13 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
     }
 
     /** Throws if one of {@code records} above this header is a row of data, by its values or by a header of its own. */
-    private void rejectEarlierRows(List<CsvHeader> records, TargetTable table) {
+    private void rejectEarlierRows(List<CsvHeader> records, List<String> lines, TargetTable table) {
         List<CsvHeader> earlierHeaders = new ArrayList<>();
         for (CsvHeader record : records) {
             if (record.endLineNumber >= endLineNumber || record.names.isEmpty()) {
                 continue;
             }
-            if (acceptsValues(record, table)
+            if (TitleLines.isDataRow(record, lines.get(record.endLineNumber - 1), this, table)
                     || earlierHeaders.stream()
                             .anyMatch(header -> header.endLineNumber < record.endLineNumber
                                     && header.delimiter == record.delimiter
@@ -103,24 +84,6 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
                 earlierHeaders.add(record);
             }
         }
-    }
-
-    /** Returns whether {@code record} has a value in one of this header's number or date columns, and no word in any. A label with a colon starts a title. */
-    private boolean acceptsValues(CsvHeader record, TargetTable table) {
-        if (record.delimiter != delimiter || record.names.size() != names.size()) {
-            return false;
-        }
-        List<String> values = IntStream.range(0, names.size())
-                .filter(index -> table.findColumn(names.get(index))
-                        .map(column -> TypeFamily.classifyKind(column.type().kind()))
-                        .filter(family -> family.isNumber() || family == TypeFamily.DATE_TIME)
-                        .isPresent())
-                .mapToObj(record.names::get)
-                .filter(value -> !value.isBlank())
-                .toList();
-        return !values.isEmpty()
-                && !record.names.getFirst().endsWith(":")
-                && values.stream().allMatch(NUMBER_OR_DATE.asMatchPredicate());
     }
 
     private long countMatches(TargetTable table) {

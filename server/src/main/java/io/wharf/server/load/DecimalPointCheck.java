@@ -1,7 +1,9 @@
 package io.wharf.server.load;
 
+import io.wharf.data.SqlType;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +21,21 @@ final class DecimalPointCheck {
 
     DecimalPointCheck(ResultColumn column, boolean isPointImplied, CsvDialect dialect) {
         this.column = column;
+        SqlType scalarType = Objects.requireNonNullElse(column.type().elementType(), column.type());
         isResolved = isPointImplied
                 || dialect.decimalMark() != null
-                || !TypeFamily.classifyKind(column.type().kind()).isNumber();
+                || !TypeFamily.classifyKind(scalarType.kind()).isNumber();
+    }
+
+    static boolean isAmbiguousNumber(String text) {
+        return POSSIBLE_THOUSANDS.matcher(text).matches();
     }
 
     void checkField(String field, String positionUnit, long position) {
         if (isResolved || field.indexOf('.') < 0) {
             return;
         }
-        isResolved = !POSSIBLE_THOUSANDS.matcher(field).matches();
+        isResolved = !isAmbiguousNumber(field);
         if (!isResolved && firstError == null) {
             firstError = InputFile.createValueError(
                     positionUnit + " " + position, column, CsvDialect.createDecimalMarkError(field));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -41,17 +42,23 @@ final class ParquetColumn {
     private final Iterator<ParquetFooter.Leaf> leaves;
     private final CsvDialect dialect;
     private final TimeOptions options;
+    private final Consumer<String> numberTextListener;
     private final String sql;
     private final UnaryOperator<String> conversion;
 
-    /** Throws if {@code source}, the type of the DuckDB expression {@code columnSql}, cannot be loaded into {@code target}. */
+    /**
+     * Throws if {@code source}, the type of the DuckDB expression {@code columnSql}, cannot be loaded into {@code target}.
+     * {@code numberTextListener} receives each string, scalar or list element, that is converted to a number.
+     */
     ParquetColumn(
             String columnSql,
             SourceType source,
             List<ParquetFooter.Leaf> leaves,
             SqlType target,
             CsvDialect dialect,
-            TimeOptions options) {
+            TimeOptions options,
+            Consumer<String> numberTextListener) {
+        this.numberTextListener = numberTextListener;
         this.dialect = dialect;
         this.leaves = leaves.iterator();
         this.options = options;
@@ -92,6 +99,14 @@ final class ParquetColumn {
                 options);
         UnaryOperator<String> cast =
                 ScalarConversions.createConversion(decoder.kind(), target, dialect, options.timeZone());
+        if (TypeFamily.classifyKind(target.kind()).isNumber()
+                && Set.of(TypeFamily.TEXT, TypeFamily.JSON, TypeFamily.BINARY)
+                        .contains(TypeFamily.classifyKind(decoder.kind()))) {
+            return text -> {
+                numberTextListener.accept(text);
+                return cast.apply(decoder.function().apply(text));
+            };
+        }
         return cast.equals(ScalarDecoder.IDENTITY)
                 ? decoder.function()
                 : text -> cast.apply(decoder.function().apply(text));

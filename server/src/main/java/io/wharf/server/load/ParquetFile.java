@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,7 @@ final class ParquetFile implements InputFile {
     private final long totalRowCount;
     private final RowStream rows;
     private long rowCount;
+    private long currentRowNumber;
 
     ParquetFile(Path path, TargetTable table, CsvDialect dialect, TimeOptions options, ParquetWorkspace workspace)
             throws IOException {
@@ -54,15 +54,16 @@ final class ParquetFile implements InputFile {
                 Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());
         columnsByIndex.forEach((index, column) -> {
             try {
+                DecimalPointCheck pointCheck = new DecimalPointCheck(column, false, dialect);
+                pointChecks.add(pointCheck);
                 sourceColumns.add(new ParquetColumn(
                         "#" + (index + 1),
                         SourceType.parseType(sourceTypes.get(index)),
                         footer.getLeaves(index),
                         column.type(),
                         dialect,
-                        options));
-                pointChecks.add(new DecimalPointCheck(
-                        column, !Set.of("VARCHAR", "BLOB").contains(sourceTypes.get(index)), dialect));
+                        options,
+                        text -> pointCheck.checkField(text, "row", currentRowNumber)));
             } catch (UsageException exception) {
                 throw createColumnError(column, exception);
             }
@@ -143,14 +144,11 @@ final class ParquetFile implements InputFile {
         VectorBuilder builder = new VectorBuilder(SqlType.TEXT, texts.size());
         for (int index = 0; index < texts.size(); index++) {
             String text = (String) texts.getValue(index);
-            if (text != null) {
-                pointChecks.get(columnIndex).checkField(text, "row", rowCount + index + 1);
-            }
+            currentRowNumber = rowCount + index + 1;
             try {
                 builder.appendValue(text == null ? null : sourceColumn.convertValue(text));
             } catch (UsageException | WharfException exception) {
-                throw InputFile.createValueError(
-                        describeRow(rowCount + index + 1), columns.get(columnIndex), exception);
+                throw InputFile.createValueError(describeRow(currentRowNumber), columns.get(columnIndex), exception);
             }
         }
         return builder.build();

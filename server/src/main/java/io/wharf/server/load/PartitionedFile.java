@@ -136,8 +136,16 @@ final class PartitionedFile implements InputFile {
         if (encodedText.equals(NULL_MARKER) || encodedText.equals("NULL")) {
             return null;
         }
+        String text = decodeEscapes(encodedText);
+        // Programs write a decimal point in directory names even if their files have a decimal comma.
+        if (TypeFamily.classifyKind(column.type().kind()).isNumber()
+                && dialect.decimalMark() != CsvDialect.DecimalMark.POINT
+                && DecimalPointCheck.isAmbiguousNumber(text)) {
+            throw new UsageException("the point in \"" + text + "\" may separate thousands; if so, remove it from the"
+                    + " name, and otherwise add --decimal-mark point or append 0 to the name");
+        }
         return new CsvDialect(dialect.encoding(), dialect.dateOrder(), null)
-                .convertField(decodeEscapes(encodedText), column.type(), timeZone);
+                .convertField(text, column.type(), timeZone);
     }
 
     /** A plus sign, and a percent sign that begins no escape, are literal. */
