@@ -12,4 +12,9 @@ public record Identity(int columnId, Kind kind, long counterId, long start, long
         BY_DEFAULT,
         ALWAYS
     }
+
+    /** Returns the name under which plans call the generator. */
+    public String formatFunctionName() {
+        return "next value of counter " + counterId;
+    }
 }

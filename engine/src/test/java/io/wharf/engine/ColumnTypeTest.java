@@ -75,4 +75,22 @@ class ColumnTypeTest extends EngineTestBase {
         assertThat(remote.queryValue(SUMMARY)).isEqualTo("10000|10000");
         remote.expectError("INSERT INTO t VALUES (7, 0)", "23505");
     }
+
+    @Test
+    void wideningOfRealValidatesChecks() {
+        local.execute(
+                "CREATE TABLE levels (level real CHECK (level::numeric <= 99.9)); INSERT INTO levels VALUES (99.9), (99.5)");
+        local.expectError("ALTER TABLE levels ALTER level TYPE float8", "23514");
+        local.execute("DELETE FROM levels WHERE level > 99.5; ALTER TABLE levels ALTER level TYPE float8");
+        assertThat(local.query("TABLE levels")).containsExactly("99.5");
+    }
+
+    @Test
+    void createTableAsKeepsScaleOfArraySubqueryAndNullIf() {
+        local.execute("CREATE TABLE prices (price numeric(10,2));"
+                + "CREATE TABLE copied AS SELECT ARRAY(TABLE prices), nullif(price, 0) FROM prices");
+        assertThat(local.query("SELECT format_type(atttypid, atttypmod) FROM pg_attribute"
+                        + " WHERE attrelid = 'copied'::regclass AND attnum > 0 ORDER BY attnum"))
+                .containsExactly("numeric(10,2)[]", "numeric(10,2)");
+    }
 }

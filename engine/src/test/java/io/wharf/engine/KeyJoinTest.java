@@ -160,4 +160,29 @@ class KeyJoinTest extends EngineTestBase {
                 result.rows().stream().sorted().toList().hashCode(),
                 rows.stream().sorted().toList().hashCode());
     }
+
+    @Test
+    void writesByListedNumericKeysOfTwentyDigits() {
+        local.execute("CREATE TABLE hashes (id numeric(20) PRIMARY KEY, hit_count int DEFAULT 0);"
+                + "INSERT INTO hashes VALUES (18446744073709551615), (5), (6)");
+        for (String setting : List.of("on", "off")) {
+            local.execute("SET enable_local_executor = " + setting);
+            for (String keys : List.of(
+                    "18446744073709551615, 5",
+                    "'18446744073709551615', '5'",
+                    "18446744073709551615, NULL, 5",
+                    "18446744073709551615, 5.0, 5.5")) {
+                assertThat(local.execute("UPDATE hashes SET hit_count = hit_count + 1 WHERE id IN (" + keys + ")")
+                                .tag())
+                        .isEqualTo("UPDATE 2");
+            }
+            assertThat(local.execute("DELETE FROM hashes WHERE id IN (5.5, 1844674407370955161500)")
+                            .tag())
+                    .isEqualTo("DELETE 0");
+            assertThat(local.execute("UPDATE hashes SET hit_count = 1 WHERE id = 1844674407370955161500")
+                            .tag())
+                    .isEqualTo("UPDATE 0");
+        }
+        assertThat(local.query("SELECT hit_count FROM hashes ORDER BY id")).containsExactly("8", "0", "8");
+    }
 }

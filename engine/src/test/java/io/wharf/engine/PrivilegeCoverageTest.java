@@ -2,6 +2,7 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,5 +104,38 @@ class PrivilegeCoverageTest extends AccessTestBase {
                 .isEqualTo("1");
         assertThat(first.queryValue("INSERT INTO carriers DEFAULT VALUES RETURNING id"))
                 .isEqualTo("2");
+    }
+
+    @Test
+    void temporaryCopyLosesSharedGeneratorWithInsertPrivilege() {
+        local.execute(expandNames("CREATE TABLE carriers (id serial); GRANT SELECT, INSERT ON carriers TO :first"));
+        first.execute("CREATE TEMPORARY TABLE copied CLONE carriers");
+        remote.execute(expandNames("REVOKE ALL ON carriers FROM :first"));
+        first.expectError("INSERT INTO copied DEFAULT VALUES", "42501");
+        first.execute("INSERT INTO copied VALUES (7); DELETE FROM copied");
+        remote.execute("DROP TABLE carriers");
+        assertThat(first.queryValue("INSERT INTO copied DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void grantDoesNotCommitAfterLossOfOwnerRole() {
+        local.execute(expandNames("CREATE ROLE :third"));
+        local.execute(expandNames("ALTER TABLE accounts OWNER TO :third"));
+        for (String sql : List.of(
+                "GRANT SELECT ON accounts TO :second",
+                "ALTER DEFAULT PRIVILEGES FOR ROLE :third GRANT SELECT ON TABLES TO :second")) {
+            remote.execute(expandNames("GRANT :third TO :first"));
+            first.execute(expandNames("BEGIN;" + sql));
+            remote.execute(expandNames("REVOKE :third FROM :first"));
+            first.expectError("COMMIT", "42501");
+        }
+        second.expectError("TABLE accounts", "42501");
+
+        remote.execute(expandNames("GRANT :second, :third TO :first"));
+        first.execute(expandNames("BEGIN; GRANT SELECT ON accounts TO :second"));
+        remote.execute(expandNames("REVOKE :second FROM :first"));
+        first.execute("COMMIT");
+        assertThat(second.query("TABLE accounts")).isNotEmpty();
     }
 }

@@ -46,4 +46,23 @@ class SearchPathAccessTest extends AccessTestBase {
         local.execute(expandNames("GRANT :third TO :second"));
         assertThat(second.query("SELECT source FROM rates")).containsExactly("private");
     }
+
+    @Test
+    void regclassLiteralNeedsSchemaUsage() {
+        first.expectError("SELECT 'private.rates'::regclass", "42501");
+        first.expectError("SELECT pg_table_size('private.rates')", "42501");
+        first.execute("CREATE TEMPORARY TABLE notes (id int)");
+        first.execute("SELECT 'pg_temp.notes'::regclass, 'public.rates'::regclass, 'pg_catalog.pg_class'::regclass,"
+                + " 'information_schema.tables'::regclass");
+        assertThat(first.query(
+                        "SELECT oid::regclass::text FROM pg_class WHERE relname = 'rates' AND pg_table_size(oid) >= 0"))
+                .containsExactlyInAnyOrder("private.rates", "rates");
+        local.execute(
+                "CREATE VIEW sizes AS SELECT pg_table_size('private.rates') >= 0; GRANT SELECT ON sizes TO PUBLIC");
+        assertThat(first.queryValue("TABLE sizes")).isEqualTo("true");
+
+        local.execute("GRANT USAGE ON SCHEMA private TO PUBLIC");
+        assertThat(first.queryValue("SELECT pg_table_size('private.rates') >= 0"))
+                .isEqualTo("true");
+    }
 }

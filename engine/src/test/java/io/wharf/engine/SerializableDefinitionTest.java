@@ -36,4 +36,30 @@ class SerializableDefinitionTest extends EngineTestBase {
         remote.execute("COMMIT");
         assertThat(readAccounts()).isEmpty();
     }
+
+    @ParameterizedTest
+    @CsvSource({"ALTER note SET NOT NULL, 23502", "ADD PRIMARY KEY (id), 23505", "ADD code int NOT NULL, 23502"})
+    void countsFailedValidationAsRead(String action, String sqlState) {
+        local.execute("CREATE TABLE notes (id int NOT NULL, note text); INSERT INTO notes VALUES (1), (1)");
+        remote.expectError(BEGIN + "SAVEPOINT s; ALTER TABLE notes " + action, sqlState);
+        remote.execute("ROLLBACK TO s; INSERT INTO accounts VALUES (3, 1)");
+        local.execute("DELETE FROM notes");
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @Test
+    void countsRolledBackValidationAsRead() {
+        remote.execute(
+                BEGIN + "SAVEPOINT s; ALTER TABLE rates ALTER rate SET NOT NULL; ROLLBACK TO s; DELETE FROM accounts");
+        local.execute("INSERT INTO rates VALUES (NULL)");
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @Test
+    void alterationWithoutValidationIsNoRead() {
+        remote.execute(BEGIN + "SAVEPOINT s; ALTER TABLE rates ADD note text; ROLLBACK TO s; DELETE FROM accounts");
+        local.execute("INSERT INTO rates VALUES (NULL)");
+        remote.execute("COMMIT");
+        assertThat(readAccounts()).isEmpty();
+    }
 }

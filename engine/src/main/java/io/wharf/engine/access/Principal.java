@@ -82,7 +82,7 @@ public final class Principal {
     }
 
     /** Returns whether this role has no attribute or membership that gives it more grants than {@code earlier} had. */
-    boolean hasOnlyRolesOf(Principal earlier) {
+    public boolean hasOnlyRolesOf(Principal earlier) {
         return earlier.superuser || (!superuser && earlier.granteeIds.containsAll(granteeIds));
     }
 

@@ -15,7 +15,7 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
     TableDefinition separateGenerators(TableDefinition table, boolean isClone) {
         return table.withIdentities(table.identities().stream()
                 .map(identity -> {
-                    List<RelationDefinition> sources = listTables(identity.counterId());
+                    List<RelationDefinition> sources = listTables(catalog, identity.counterId());
                     return (sources.isEmpty() && !isClone) || sources.stream().anyMatch(checker::canInsert)
                             ? identity
                             : forkGenerator(identity, table.id());
@@ -23,7 +23,7 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                 .toList());
     }
 
-    private List<RelationDefinition> listTables(long counterId) {
+    static List<RelationDefinition> listTables(SchemaCatalog catalog, long counterId) {
         return catalog.getRelations().stream()
                 .filter(relation -> relation instanceof TableDefinition table
                         && table.identities().stream().anyMatch(identity -> identity.counterId() == counterId))

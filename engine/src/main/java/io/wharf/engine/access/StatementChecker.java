@@ -6,6 +6,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -16,7 +17,9 @@ import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.List;
+import java.util.Set;
 
 /** Derives the privileges that a bound statement needs, and requires them of one principal. */
 final class StatementChecker {
@@ -57,6 +60,7 @@ final class StatementChecker {
         } else if (write != null) {
             checkWrite(write, statement);
         }
+        statement.literalSchemaNames().forEach(name -> requireSchemaPrivilege(principal, name, Privilege.USAGE));
         for (RelationDefinition relation : statement.scannedRelations()) {
             requireSchemaUsage(relation);
             checkRead(principal, relation, statement);
@@ -138,6 +142,24 @@ final class StatementChecker {
                 || statement.readTableIds().contains(write.table().id())) {
             requireRelationPrivilege(principal, write.table(), Privilege.SELECT);
             checkDroppedColumns(write.table(), statement);
+        }
+        if (isOwnedBySession(write.table())) {
+            checkSharedGenerators(write);
+        }
+    }
+
+    /** A temporary table may advance the generator of permanent tables only while the user may insert into one of them. */
+    private void checkSharedGenerators(Write write) {
+        for (Identity identity : write.table().identities()) {
+            List<RelationDefinition> sources = SharedGenerators.listTables(catalog, identity.counterId()).stream()
+                    .filter(table -> !SystemCatalog.isTemporarySchema(table.schemaName()))
+                    .toList();
+            if (!sources.isEmpty()
+                    && sources.stream().noneMatch(this::canInsert)
+                    && CommandQueries.callsFunction(write, Set.of(identity.formatFunctionName()))) {
+                throw Principal.createDenial("permission denied for the generator that table %s shares with table %s"
+                        .formatted(write.table().name(), sources.getFirst().name()));
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.binder.GeneratedIds;
 import io.wharf.sql.binder.SchemaHistory;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
@@ -43,6 +44,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private volatile long changedRowCount;
     private boolean recorded;
     private @Nullable PrivilegeCheck lastCheck;
+    private @Nullable Principal lastEditUser;
     private @Nullable StatementVersions versions;
     private List<PastTable> pastTables = List.of();
 
@@ -160,6 +162,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
         if (lastCheck != null && !lastCheck.user.equals(session.access.getPrincipal())) {
             checkPrivileges(lastCheck.plan, lastCheck.catalog);
         }
+        // An access edit is authorized while it is planned.
+        if (lastCheck != null && lastEditUser != null && !lastEditUser.hasOnlyRolesOf(session.access.getPrincipal())) {
+            var _ = planSchemaChange(lastCheck.plan.getCommand(), lastCheck.catalog);
+        }
     }
 
     private void checkPrivileges(BoundPlan plan, SchemaCatalog catalog) {
@@ -175,13 +181,15 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog) {
-        return session.bindInEnvironment(
-                        catalog,
-                        getSettingValues(),
-                        pathFilter,
-                        environment ->
-                                Optional.ofNullable(session.access.planSchemaChange(command, environment, transaction)))
-                .orElse(null);
+        Optional<Command.ChangeSchema> change = session.bindInEnvironment(
+                catalog,
+                getSettingValues(),
+                pathFilter,
+                environment -> Optional.ofNullable(session.access.planSchemaChange(command, environment, transaction)));
+        if (command instanceof AccessEdit) {
+            lastEditUser = session.access.getPrincipal();
+        }
+        return change.orElse(null);
     }
 
     @Override

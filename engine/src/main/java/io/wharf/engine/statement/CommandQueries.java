@@ -144,6 +144,10 @@ public final class CommandQueries {
 
     /** Returns whether {@link #findMainPlan} calls a scalar function with one of {@code names}. */
     public boolean callsFunction(Set<String> names) {
+        return callsFunction(command, names);
+    }
+
+    public static boolean callsFunction(Command command, Set<String> names) {
         Plan plan = findMainPlan(command);
         Predicate<Expression> isCall = part -> part instanceof Expression.Call call
                 && names.contains(call.function().name());

@@ -5,8 +5,11 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteReservation;
@@ -310,6 +313,7 @@ public final class Transaction {
             throw e;
         } finally {
             recordReads(statement.getPlan());
+            recordValidationReads(statement);
             statement.getReservation().releaseBulkChanges();
             reservation = statement.getReservation().transferTo(reservation);
         }
@@ -339,6 +343,38 @@ public final class Transaction {
             firstReadVersions.computeIfAbsent(
                     write.table().id(), tableId -> TableVersion.findVersion(getBase(), tableId));
         }
+    }
+
+    /** A new NOT NULL constraint or primary key tests all rows, and the client keeps the result after a rollback to a savepoint. */
+    private void recordValidationReads(WriteStatement statement) {
+        Command.ChangeSchema ddl =
+                CommandQueries.findSchemaChange(statement.getPlan().getCommand());
+        if (ddl == null || pin == null || savedChanges.isEmpty() || isolationLevel != IsolationLevel.SERIALIZABLE) {
+            return;
+        }
+        for (SchemaChange change : ddl.changes()) {
+            if (change instanceof SchemaChange.AlterRelation(TableDefinition altered)
+                    && getBase().getCatalog().findRelation(altered.id()).orElse(null)
+                            instanceof TableDefinition original
+                    && addsConstraint(original, altered)) {
+                firstReadVersions.computeIfAbsent(
+                        altered.id(), tableId -> TableVersion.findVersion(getBase(), tableId));
+            }
+        }
+    }
+
+    private static boolean addsConstraint(TableDefinition original, TableDefinition altered) {
+        return !listKeyColumnIds(altered).equals(listKeyColumnIds(original))
+                || altered.columns().stream()
+                        .filter(ColumnDefinition::notNull)
+                        .anyMatch(column ->
+                                original.columns().stream().noneMatch(old -> old.id() == column.id() && old.notNull()));
+    }
+
+    private static List<Integer> listKeyColumnIds(TableDefinition table) {
+        return table.primaryKey().stream()
+                .map(index -> table.columns().get(index).id())
+                .toList();
     }
 
     private static List<?> describeAccess(BoundPlan plan) {

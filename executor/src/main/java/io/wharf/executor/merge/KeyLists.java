@@ -1,10 +1,13 @@
 package io.wharf.executor.merge;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.rewrite.TupleList;
+import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -71,8 +74,14 @@ final class KeyLists {
 
     private static Plan listTuples(TupleList list, int firstSymbolId) {
         List<Symbol> symbols = new ArrayList<>();
-        list.operands()
-                .forEach(operand -> symbols.add(new Symbol(firstSymbolId + symbols.size(), widenType(operand.type()))));
+        for (Expression operand : list.operands()) {
+            int index = symbols.size();
+            symbols.add(new Symbol(
+                    firstSymbolId + index,
+                    operand.type().kind() == TypeKind.NUMERIC
+                            ? selectNumericType(Lists.transform(list.tuples(), tuple -> tuple.get(index)))
+                            : widenType(operand.type())));
+        }
         return new Plan.Values(
                 symbols,
                 list.tuples().stream()
@@ -80,6 +89,25 @@ final class KeyLists {
                                         tuple.stream(), symbols.stream().map(Symbol::type), KeyLists::castItem)
                                 .toList())
                         .toList());
+    }
+
+    /** Returns unconstrained numeric, unless {@code items} need more integer digits and a constrained type holds them all. */
+    private static SqlType selectNumericType(List<Expression> items) {
+        int integerDigits = 0;
+        int scale = 0;
+        for (Expression item : items) {
+            SqlType type = item.type();
+            if (type.precision() != SqlType.UNSPECIFIED) {
+                integerDigits = Math.max(integerDigits, type.precision() - type.scale());
+                scale = Math.max(scale, type.scale());
+            } else if (!(item instanceof Expression.Constant constant && constant.value() == null)) {
+                return SqlType.NUMERIC;
+            }
+        }
+        return integerDigits > SqlType.MAX_NUMERIC_PRECISION - NumericTypes.MAX_STATIC_SCALE
+                        && integerDigits + scale <= SqlType.MAX_NUMERIC_PRECISION
+                ? SqlType.createNumeric(integerDigits + scale, scale)
+                : SqlType.NUMERIC;
     }
 
     /** Returns a type that holds every value that can be compared with {@code type} without a cast. */

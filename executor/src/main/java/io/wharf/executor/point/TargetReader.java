@@ -3,8 +3,11 @@ package io.wharf.executor.point;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
@@ -17,6 +20,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.TableSnapshot;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class TargetReader {
     private final long tableId;
     private final List<SqlType> keyTypes;
+    private final boolean hasWideNumericKey;
 
     /** The address and, if any column is read, the key and the other columns. */
     private final List<Symbol> outputs;
@@ -40,6 +45,7 @@ final class TargetReader {
                 target.columns().stream().filter(usedSymbols::contains).toList();
         tableId = target.table().id();
         keyTypes = key.stream().map(Symbol::type).toList();
+        hasWideNumericKey = keyTypes.stream().anyMatch(TargetReader::isWideNumeric);
         outputs = Stream.of(List.of(Objects.requireNonNull(target.rowAddress())), key, columns)
                 .flatMap(List::stream)
                 .distinct()
@@ -72,8 +78,38 @@ final class TargetReader {
 
     /** Returns the first columns of {@code source} in the types of the key. A value that no key can equal becomes NULL. */
     RowBatch selectKeys(RowBatch source) {
-        return Vectors.convertExactly(
+        RowBatch keys = Vectors.convertExactly(
                 new RowBatch(source.columns().subList(0, keyTypes.size()), source.rowCount()), keyTypes);
+        return hasWideNumericKey
+                ? new RowBatch(
+                        keys.columns().stream()
+                                .map(TargetReader::nullifyUnrepresentableValues)
+                                .toList(),
+                        keys.rowCount())
+                : keys;
+    }
+
+    private static boolean isWideNumeric(SqlType type) {
+        return type.kind() == TypeKind.NUMERIC && type.precision() > SqlType.MAX_SHORT_NUMERIC_PRECISION;
+    }
+
+    /** The vector of a wide numeric holds any number, but the general executor rejects one outside the precision or scale. */
+    private static ColumnVector nullifyUnrepresentableValues(ColumnVector vector) {
+        SqlType type = vector.getType();
+        if (!isWideNumeric(type)) {
+            return vector;
+        }
+        BigDecimal limit = BigDecimal.ONE.scaleByPowerOfTen(type.precision() - type.scale());
+        VectorBuilder builder = new VectorBuilder(type, vector.size());
+        for (int index = 0; index < vector.size(); index++) {
+            builder.appendValue(
+                    vector.getValue(index) instanceof BigDecimal value
+                                    && value.stripTrailingZeros().scale() <= type.scale()
+                                    && value.abs().compareTo(limit) < 0
+                            ? value
+                            : null);
+        }
+        return builder.build();
     }
 
     TargetRows readRows(RowBatch keys, ExecutionContext context) {

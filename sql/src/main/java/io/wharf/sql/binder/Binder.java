@@ -37,6 +37,7 @@ public final class Binder {
                 context.getRelations().getViewSourceIds(),
                 Set.copyOf(context.getInputRelationNames()),
                 Set.copyOf(context.getRoleNames()),
+                context.getRelations().getLiteralSchemaNames(),
                 context.getPastTables().listTables(),
                 Set.copyOf(context.getCascadedRelationIds()));
     }

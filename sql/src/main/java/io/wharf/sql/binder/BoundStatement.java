@@ -19,6 +19,7 @@ import java.util.Set;
  * @param viewSourceIds for each view that was expanded, the tables and views whose values its text reads
  * @param inputRelationNames the system relations that the command's plans read
  * @param roleNames the roles that {@code regrole} literals name, which must exist at each execution
+ * @param literalSchemaNames the user schemas that qualify the {@code regclass} literals of the text itself
  * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
  */
 public record BoundStatement(
@@ -30,5 +31,6 @@ public record BoundStatement(
         ImmutableSetMultimap<Long, Long> viewSourceIds,
         Set<String> inputRelationNames,
         Set<String> roleNames,
+        Set<String> literalSchemaNames,
         List<PastTable> pastTables,
         Set<Long> cascadedRelationIds) {}

@@ -96,6 +96,10 @@ final class DeclaredTypes {
                                 || choice.whens().stream().allMatch(when -> isDeclared(when.result())));
             case Expression.ScalarSubquery subquery ->
                 areDeclared(Field.referenceSymbols(subquery.query().outputs()), subquery.type());
+            case Expression.ArraySubquery subquery ->
+                areDeclared(
+                        Field.referenceSymbols(subquery.query().outputs()),
+                        Objects.requireNonNull(subquery.type().elementType()));
             case Expression.ArrayConstructor array -> array.elements().stream().allMatch(this::isDeclared);
             case Expression.Call call ->
                 switch (call.function().name()) {

@@ -60,7 +60,7 @@ final class Identities {
     static Expression createNextValue(ColumnDefinition column, Identity identity) {
         long maxNumber = Math.floorDiv(getMaxValue(column) - identity.restart(), identity.increment());
         ScalarFunction function = new ScalarFunction(
-                "next value of counter " + identity.counterId(),
+                identity.formatFunctionName(),
                 List.of(),
                 column.type(),
                 Volatility.VOLATILE,

@@ -26,6 +26,7 @@ final class RelationResolver {
     private final BindContext context;
     private final BindEnvironment environment;
     private final Set<RelationDefinition> scannedRelations = new LinkedHashSet<>();
+    private final Set<String> literalSchemaNames = new LinkedHashSet<>();
     private final ViewDependencies dependencies = new ViewDependencies();
     private final ImmutableSetMultimap.Builder<Long, Long> viewSourceIds = ImmutableSetMultimap.builder();
     private @Nullable ViewDefinition expandedView;
@@ -43,6 +44,10 @@ final class RelationResolver {
 
     ImmutableSetMultimap<Long, Long> getViewSourceIds() {
         return viewSourceIds.build();
+    }
+
+    Set<String> getLiteralSchemaNames() {
+        return Set.copyOf(literalSchemaNames);
     }
 
     void recordScan(RelationDefinition relation) {
@@ -67,6 +72,10 @@ final class RelationResolver {
         RelationDefinition relation = findRelation(name).orElse(null);
         if (!context.isInStoredText() && (relation == null || !SystemCatalog.isSystemSchema(relation.schemaName()))) {
             dependencies.recordLiteral(name, relation);
+            String schemaName = findSchemaName(name);
+            if (schemaName != null && !SystemCatalog.isSystemSchema(schemaName)) {
+                literalSchemaNames.add(schemaName);
+            }
         }
     }
 

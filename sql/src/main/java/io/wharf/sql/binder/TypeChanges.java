@@ -64,7 +64,7 @@ final class TypeChanges {
         }
         newValues.put(column.id(), converted);
         boolean widens = isWideningOf(converted, oldValue);
-        requiresRewrite |= !widens;
+        requiresRewrite |= !widens || mayViolateChecks(column, type);
         builder.changeType(new ColumnDefinition(
                 column.id(),
                 column.name(),
@@ -100,6 +100,13 @@ final class TypeChanges {
     private @Nullable Expression findConversion(Expression value, SqlType type) {
         context.getTextForms().checkAssignment(value.type(), type);
         return context.getCoercions().findCoercion(value, type, CastContext.ASSIGNMENT);
+    }
+
+    /** A real has more digits as a double, in a cast to numeric or text and in arithmetic, so only a rewrite validates its checks. */
+    private boolean mayViolateChecks(ColumnDefinition column, SqlType type) {
+        return column.type().kind() == TypeKind.REAL
+                && type.kind() == TypeKind.DOUBLE
+                && table.checks().stream().anyMatch(check -> check.columnIds().contains(column.id()));
     }
 
     private static boolean isWideningOf(Expression value, Expression oldValue) {
