@@ -68,4 +68,6 @@ With 500 clients that each repeat a `COPY` of 500 rows for 30 s, on a new cluste
 
 Commit 9e321577 took 2.96, 3.58 and 3.71 s for the 22 queries, with a CPU wait of 1, 37 and 99 s. Shortly before, not alternately, b6e398dd took 2.90, 3.13 and 3.00 s.
 
+With DuckDB 2.0.1, 14481438 took 3.00, 3.56 and 3.26 s, alternating with 3.09, 3.17 and 2.86 s of b6e398dd. The 13 other queries took 3.97, 4.07 and 4.36 s, against 4.14, 4.50 and 4.12 s.
+
 Disabling the [join filters](bug-distinct-on-join-filter.md) costs nothing visible at this size. Larger tables, and selective joins on their sort order, were not measured.
