@@ -4,24 +4,32 @@ import com.google.common.base.Stopwatch;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 
 /** An access policy, and a version and the settings that each database had while that policy was current. */
 record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int MAX_CONCURRENT_DATABASE_COUNT = 32;
+    private static final int GROWING_LOG_PROBE_COUNT = 16;
 
     record Database(DatabaseRecord record, LogRoot root, long version) {}
+
+    private record LogState(LogRoot root, long version) {}
 
     /** Reads the live ones of the databases in {@code knownVersions}, which has a durable version for each id. */
     static ClusterCut readCut(ObjectStore store, Catalog catalog, Map<String, Long> knownVersions) {
@@ -29,12 +37,23 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         do {
             AccessPolicy policy = catalog.readAccessPolicy();
-            Map<String, Database> databases = catalog.readTopology().getLiveDatabases().stream()
-                    .filter(record -> versions.containsKey(record.id()))
-                    .gather(Gatherers.mapConcurrent(
-                            MAX_CONCURRENT_DATABASE_COUNT,
-                            record -> readDatabase(store, record, versions.getOrDefault(record.id(), 0L))))
-                    .collect(Collectors.toMap(database -> database.record().id(), database -> database));
+            // Each sequential request before the second read of the policy lengthens the pause that a cut needs.
+            CompletableFuture<Topology> topologyRead =
+                    CompletableFuture.supplyAsync(catalog::readTopology, Thread::startVirtualThread);
+            Map<String, LogState> logs = knownVersions.entrySet().stream()
+                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_DATABASE_COUNT, known -> {
+                        long version = versions.getOrDefault(known.getKey(), 0L);
+                        int probeCount = version > known.getValue() ? GROWING_LOG_PROBE_COUNT : 1;
+                        return Map.entry(known.getKey(), readLogState(store, known.getKey(), version, probeCount));
+                    }))
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+            Map<String, Database> databases = new HashMap<>();
+            for (DatabaseRecord record : FutureResults.awaitResult(topologyRead).getLiveDatabases()) {
+                LogState log = logs.get(record.id());
+                if (log != null) {
+                    databases.put(record.id(), new Database(record, log.root(), log.version()));
+                }
+            }
             if (policy.equals(catalog.readAccessPolicy())) {
                 return new ClusterCut(policy, databases);
             }
@@ -45,11 +64,30 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
                 "roles changed without a pause for %d s; repeat the backup".formatted(TIMEOUT.toSeconds()));
     }
 
-    /** Returns a version with every commit from before the call. The search ends however fast the log grows. */
-    private static Database readDatabase(ObjectStore store, DatabaseRecord record, long knownVersion) {
-        ManifestLog log = new ManifestLog(store, record.id());
+    /**
+     * Returns a version with every commit from before the call. The search ends however fast the log grows.
+     *
+     * @param probeCount the number of slots after {@code knownVersion} that are read concurrently
+     */
+    private static LogState readLogState(ObjectStore store, String databaseId, long knownVersion, int probeCount) {
+        ManifestLog log = new ManifestLog(store, databaseId);
         LongPredicate isFilled =
                 slot -> store.getRange(log.getEntryKey(slot), 0, 1).isPresent();
+        int firstEmptyIndex = LongStream.rangeClosed(knownVersion + 1, knownVersion + probeCount)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(probeCount, isFilled::test))
+                .toList()
+                .indexOf(false);
+        long version = firstEmptyIndex >= 0
+                ? knownVersion + firstEmptyIndex
+                : findLastVersion(isFilled, knownVersion + probeCount);
+        LogRoot root = log.readRoot();
+        return root.floorVersion() > knownVersion && !root.dropped()
+                ? readLogState(store, databaseId, root.checkpointVersion(), probeCount)
+                : new LogState(root, version);
+    }
+
+    private static long findLastVersion(LongPredicate isFilled, long knownVersion) {
         long version = knownVersion;
         long step = 1;
         for (; isFilled.test(version + step); step *= 2) {
@@ -58,9 +96,6 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
         for (step /= 2; step > 0; step /= 2) {
             version += isFilled.test(version + step) ? step : 0;
         }
-        LogRoot root = log.readRoot();
-        return root.floorVersion() > knownVersion && !root.dropped()
-                ? readDatabase(store, record, root.checkpointVersion())
-                : new Database(record, root, version);
+        return version;
     }
 }
