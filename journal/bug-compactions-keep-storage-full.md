@@ -14,4 +14,4 @@
 
 **Cost.** After space is freed, a table's compaction can wait for up to 17 minutes.
 
-**Test.** `MaintenanceServiceTest.delaysCompactionLongerAfterEachRefusalOfFullStorage`.
+**Test.** `MaintenanceServiceTest.delaysCompactionLongerAfterEachRefusalOfFullStorage`. `CompactionSpaceTest.acceptsABulkWriteAfterACompactionThatDidNotFit` shows the limit, and is expected to fail. Its in-memory store has a capacity and no partial uploads, so it shows only the space that the attempt's complete files keep.

@@ -16,6 +16,9 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     /** Returns whether {@link DataFileCache#readRows} decodes only the pages of the chosen rows, instead of the whole file. */
     boolean isPaged();
 
+    /** Returns whether a rewrite ended this file at the writer's row or byte limit, and continued in another. */
+    boolean isFull();
+
     /** Returns the estimated mean size of a value of a variable-length column if that is large, and otherwise 0. */
     int estimateLargeValueBytes(int columnId);
 

@@ -42,9 +42,11 @@ final class SegmentRewriter {
             }
             RowIdSet liveIds = liveIdBuilder.build();
             int writtenRowCount = 0;
-            for (DataFileDescriptor file : writer.finishFiles()) {
+            List<DataFileDescriptor> files = writer.finishFiles();
+            for (DataFileDescriptor file : files) {
+                boolean isFull = rewrite.getOutputsCount() < files.size() - 1;
                 rewrite.addOutputsBuilder()
-                        .setFile(file)
+                        .setFile(file.toBuilder().setFull(isFull))
                         .setRowIds(liveIds.sliceByRank(writtenRowCount, file.getRowCount())
                                 .encodeSet());
                 writtenRowCount += file.getRowCount();

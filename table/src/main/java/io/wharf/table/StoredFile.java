@@ -165,6 +165,11 @@ final class StoredFile implements DataFile, SegmentRows {
     }
 
     @Override
+    public boolean isFull() {
+        return descriptor.getFull();
+    }
+
+    @Override
     public int estimateLargeValueBytes(int columnId) {
         // A large file without a trailer is older than the record of value sizes.
         long rowBytes = ObjectTrailer.hasTrailer(descriptor.getObject()) ? 0 : getSizeBytes() / getRowCount();

@@ -154,12 +154,15 @@ abstract class InProcessCluster {
         return node;
     }
 
+    TableStorage.Options createStorageOptions(Path storageDirectory) {
+        return TableStorage.Options.createDefault(storageDirectory, 256L << 20);
+    }
+
     TableStorage createTableStorage(ObjectStore nodeStore) {
         TableStorage tableStorage = new TableStorage(
                 nodeStore,
                 duckDb,
-                TableStorage.Options.createDefault(
-                        directory.resolve(UUID.randomUUID().toString()), 256L << 20));
+                createStorageOptions(directory.resolve(UUID.randomUUID().toString())));
         tableStorages.add(tableStorage);
         return tableStorage;
     }

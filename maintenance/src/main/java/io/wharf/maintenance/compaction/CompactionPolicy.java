@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -74,14 +73,11 @@ final class CompactionPolicy {
      * Returns the files of the cheapest merge or, if none is due, the file with the most deleted rows over the limit.
      *
      * @param settled a snapshot of the table for which the result was empty, or null. Only what differs from it is examined
-     * @param fullObjectKeys the files that reached the writer's byte limit, whatever their row count
      */
-    List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled, Set<String> fullObjectKeys) {
-        List<Segment> segments =
-                settled == null ? List.copyOf(table.getSegments()) : listCandidates(table, settled, fullObjectKeys);
-        List<FileSize> sizes = segments.stream()
-                .map(segment -> measureSegment(segment, fullObjectKeys))
-                .toList();
+    List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled) {
+        List<Segment> segments = settled == null ? List.copyOf(table.getSegments()) : listCandidates(table, settled);
+        List<FileSize> sizes =
+                segments.stream().map(CompactionPolicy::measureSegment).toList();
         List<Range> merges = new ArrayList<>();
         for (int start = 0, end = 1; end <= segments.size(); end++) {
             if (end == segments.size()
@@ -125,9 +121,9 @@ final class CompactionPolicy {
      * Returns the changed segments and the mergeable files around them. Each run ends with the segment that stops it, so
      * that no merge spans a gap in the result.
      */
-    private List<Segment> listCandidates(TableSnapshot table, TableSnapshot settled, Set<String> fullObjectKeys) {
+    private List<Segment> listCandidates(TableSnapshot table, TableSnapshot settled) {
         List<Segment> segments = table.getSegments();
-        IntPredicate isMergeableAt = index -> isMergeable(measureSegment(segments.get(index), fullObjectKeys));
+        IntPredicate isMergeableAt = index -> isMergeable(measureSegment(segments.get(index)));
         List<Segment> candidates = new ArrayList<>();
         int end = 0;
         for (int changedIndex : table.findChangedIndexes(settled)) {
@@ -145,13 +141,10 @@ final class CompactionPolicy {
         return candidates;
     }
 
-    private static FileSize measureSegment(Segment segment, Set<String> fullObjectKeys) {
+    private static FileSize measureSegment(Segment segment) {
         int rowCount = segment.data().getRowCount();
         return segment.data() instanceof DataFile file
-                ? new FileSize(
-                        rowCount,
-                        rowCount - segment.deletions().getDeletedCount(),
-                        fullObjectKeys.contains(file.getObjectKey()))
+                ? new FileSize(rowCount, rowCount - segment.deletions().getDeletedCount(), file.isFull())
                 : new FileSize(rowCount, rowCount, true);
     }
 

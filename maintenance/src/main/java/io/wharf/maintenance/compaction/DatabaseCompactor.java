@@ -14,6 +14,7 @@ import io.wharf.table.DatabaseState;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,7 +70,6 @@ final class DatabaseCompactor {
 
     private static final class TableProgress {
         final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
-        final Set<String> fullObjectKeys = ConcurrentHashMap.newKeySet();
         long openBytes;
         long tailChangeNanos;
         final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
@@ -146,7 +146,7 @@ final class DatabaseCompactor {
         inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
         flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
         Function<TableSnapshot, List<Segment>> chooseCompaction =
-                current -> policy.chooseCompaction(current, progress.settled, progress.fullObjectKeys);
+                current -> policy.chooseCompaction(current, progress.settled);
         if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
             progress.settled = table;
         } else {
@@ -156,10 +156,7 @@ final class DatabaseCompactor {
                     && sumSizeBytes(settled.getTail()) > maxTailBytes * TAIL_PRESSURE_FRACTION / tables.size()) {
                 progress.settled = null;
             }
-            startTask(
-                    List.of(COMPACT_KEY),
-                    progress,
-                    () -> rewriteSegments(compactionPool, tableId, progress, chooseCompaction));
+            startTask(List.of(COMPACT_KEY), progress, () -> rewriteSegments(compactionPool, tableId, chooseCompaction));
         }
     }
 
@@ -179,7 +176,6 @@ final class DatabaseCompactor {
                         () -> rewriteSegments(
                                 flushPool,
                                 tableId,
-                                progress,
                                 current -> current.getTail().stream()
                                         .filter(chunk ->
                                                 runIds.contains(chunk.data().getFirstRowId()))
@@ -272,10 +268,7 @@ final class DatabaseCompactor {
 
     /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
     private boolean rewriteSegments(
-            RewritePool pool,
-            long tableId,
-            TableProgress progress,
-            Function<TableSnapshot, List<Segment>> chooseInputs) {
+            RewritePool pool, long tableId, Function<TableSnapshot, List<Segment>> chooseInputs) {
         PreparedRewrite rewrite = prepareRewrite(tableId, chooseInputs);
         if (rewrite == null) {
             return false;
@@ -284,16 +277,13 @@ final class DatabaseCompactor {
             long startNanos = ticker.read();
             TransactionChanges changes = pool.writeFiles(rewrite.writer);
             commitChanges(changes);
-            List<String> outputKeys = changes.getRewritesList().stream()
-                    .flatMap(part -> part.getOutputsList().stream())
-                    .map(output -> output.getFile().getObject().getKey())
-                    .toList();
-            progress.fullObjectKeys.addAll(outputKeys.subList(0, Math.max(0, outputKeys.size() - 1)));
             LOG.debug(
                     "rewrote segments of table {} in database {} as {} files in {} ms",
                     tableId,
                     database.getName(),
-                    outputKeys.size(),
+                    changes.getRewritesList().stream()
+                            .mapToInt(Rewrite::getOutputsCount)
+                            .sum(),
                     (ticker.read() - startNanos) / 1_000_000);
             return rewrite.isPurge;
         } finally {

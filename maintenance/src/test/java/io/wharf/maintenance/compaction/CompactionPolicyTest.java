@@ -25,7 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,8 +102,8 @@ class CompactionPolicyTest {
             TableSnapshot settled = state.getTable(TABLE_ID);
             int compactionCount = 0;
             for (int step = 0; step < 2000; step++) {
-                List<Segment> expected = policy.chooseCompaction(state.getTable(TABLE_ID), null, Set.of());
-                assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled, Set.of()))
+                List<Segment> expected = policy.chooseCompaction(state.getTable(TABLE_ID), null);
+                assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled))
                         .isEqualTo(expected);
 
                 TransactionChanges.Builder changes =
