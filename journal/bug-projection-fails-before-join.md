@@ -10,7 +10,7 @@
 
 A model-run tester of the fix found the same error above a filter, in subquery expressions and with `LATERAL`, and that it could show a value that an outer view hides. The rewrite covers those too.
 
-**Limit.** A query that has produced a batch cannot run again, and still fails. So does an expression on the nullable side of an outer join that is not NULL for NULL operands, and one in a `WITH` query that is used twice.
+**Limit.** A query that has produced a batch cannot run again, and still fails. So does an expression on the nullable side of an outer join that is not NULL for NULL operands, one that a lateral subquery reads, and one in a `WITH` query that is used twice.
 The error can then still show such a value.
 
 **Cost.** A join with such a column and a true data exception runs twice before it fails.

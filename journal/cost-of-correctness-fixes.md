@@ -23,6 +23,18 @@ virtual cores waited for it during a run. Each cell lists three runs in order.
 In the quiet runs, the median ingest commit takes about 1 ms longer. The likely cause is the [confirmation before each `COPY`](bug-unconfirmed-snapshot-skips-row.md).
 The noise hides any other difference below about a factor of two, and both builds missed 200 ms in some bursts or closed loops.
 
+A later series had a busy host throughout, and 6 s after the MERGE. In its last pair, whose CPU wait is equal, the median commit takes 2.5 ms longer.
+
+| | b6e398dd | 2f1620f0 |
+|---|---|---|
+| CPU wait, s | 304, 277, 53 | 330, 67, 53 |
+| Ingest p50 after the MERGE, ms | 11, 18, 6.4 | 34, 9.4, 8.9 |
+| Ingest p99 during the MERGE, ms | 61, 145, 27 | 197, 113, 25 |
+| Dashboard p99 during the MERGE, ms | 14, 20, 4.7 | 28, 8.7, 4.1 |
+| MERGE, s | 1.90, 1.83, 1.33 | 2.46, 1.35, 1.61 |
+| Burst p99, ms | 356, 189, 208 | 163, 112, 123 |
+| Closed loop, 1,000 queries/s | 26, 25, 32 | 25, 30, 32 |
+
 ## The realistic profile
 
 After the [verification of cached files](bug-silent-cache-damage.md) and the storage mirror: `bench mixed --rows 5000000`, with 20 s of warm-up, 24 cores for the cluster and 8 for the client.
