@@ -6,8 +6,14 @@ for `= ANY ($1)`.
 **Cause.** Each element was printed as a cast, which DuckDB parses and binds.
 
 **Fix.** An array of over 1,000 elements is the result of a Java call. Two arrays of 400,000 integers then took 330 MB. An IN list of over 10,000 constants, other than jsonb or arrays, is a binary
-search in Java. DuckDB pushes neither that call nor a subquery below a view's computed columns, so a list that may guard a fallible one is still printed.
+search in Java, as is one of over 100 after an OR. DuckDB pushes that call below no projection, so `InListPlacement` allows it only in an uncorrelated condition without subqueries directly
+above scans and their inner joins, or in an output that no condition reads.
+
+**Regression.** The first version printed the list only above a fallible computed column. A model-run tester of the fixes showed that the call then no longer guarded the argument
+of `unnest` or a join key, whose error revealed a hidden row, and that a view's whole join ran before it.
+
+**Still open.** Elsewhere the list is printed. It takes about 15 kB for each item, and after an OR each row is compared with each item.
 
 **Cost.** Such a list no longer skips row groups, though it still skips files.
 
-**Test.** `PrintedConstantTest`.
+**Test.** `PrintedConstantTest`, `QuadraticPlanTest.appliesLongListBelowJoin`. `QueryKnownIssuesTest.searchesLongListAfterOrAboveOuterJoin` is expected to fail.

@@ -9,6 +9,8 @@ fallible addition put the condition on the outer row first, which is a cross pro
 **Fix.** `EvaluationBarriers` applies a fallible
 correlation key before the other correlated conditions. For the first form, `ExistsExtrema` compares the outer value with the minimum or maximum of a
 subquery that is correlated only by the keys. Two inequalities, or another condition on the outer row, can still be quadratic.
+So can an inequality on a computed column, or a subquery with a fallible expression: a model-run tester of the fixes got 22003 from a view's unmatched row, so those are no longer rewritten
+(`QuadraticPlanTest.existsSkipsComputedColumnOfUnmatchedRow`).
 
 **Failed attempt.** Commit 7d12759f reduced the inner rows to the minimum and maximum of each key, which made the first form linear. But on 32 cores, TPC-H's query 21 at scale factor 3 then spilled
 19 GB and did not finish, instead of taking 0.35 s. With 4 configured processors it finished. That form aggregated all 4.5 million keys of the inner table, on a worker with [too many threads for its memory](bug-threads-exceed-memory.md).
@@ -28,7 +30,8 @@ pairs for the first, and for the second once any field is NULL.
 | IN of rows | EXISTS where NULL acts as FALSE. Elsewhere only the rows with a NULL are compared with all others |
 
 The first version also replaced selective range joins, and computed keys that a guard kept from overflowing, as a model-run tester
-found. It now leaves range joins alone, and `WideKeys` computes one integer `+`, `-` or `*` in 128 bits. A join on another fallible key, a full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
+found. It now leaves range joins alone, and `WideKeys` computes one integer `+`, `-` or `*` in 128 bits, for inner joins only. A model-run tester of the fixes showed that
+a rewritten outer join no longer used a key in WHERE (`QuadraticPlanTest.outerJoinOnComputedAlternativesUsesKeyOfWhere`). A join on another fallible key, a full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
 
 ## A regression of the first fix
 

@@ -11,7 +11,7 @@ a livelock of window aggregates at the memory limit (5189a9c4681), for which we 
 | `cte_filter_pusher` also pushes joins | Only into the tables of `delim_join_as_cte`, which is off |
 | Join filters reach more operators | The rule stays off, and `top_n` still traces only columns and casts |
 | Scans read Parquet's page index | `parquet_use_page_index` is off, so they read what they did before. Writing one is off by default |
-| `in_clause` hashes only a list that all rows evaluate | We missed this, and a model-run tester of the fixes found `a OR b IN (...)` quadratic. Over 100 items there are now searched in Java (`QuadraticPlanTest.searchesLongListAfterOr`) |
+| `in_clause` hashes only a list that all rows evaluate | We missed this, and a model-run tester of the fixes found `a OR b IN (...)` quadratic. Over 100 items there are now searched in Java [where that is safe](bug-large-arrays-exhaust-worker.md) (`QuadraticPlanTest.searchesLongListAfterOr`) |
 | New cardinality estimates | Join orders can differ |
 
 The operator cache stays off. That also avoids 1351c3ae4b1, a fault of the join states that recursive queries reuse only with it.

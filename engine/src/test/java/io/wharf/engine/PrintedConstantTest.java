@@ -70,6 +70,24 @@ class PrintedConstantTest extends EngineTestBase {
     }
 
     @Test
+    void longListGuardsTableFunctionsAndJoinKeys() {
+        local.execute("""
+                CREATE TABLE raw AS SELECT i % 500 AS customer, i < 0 AS is_public, CASE WHEN i % 500 = 0 THEN 'secret' ELSE '1' END AS codes
+                FROM generate_series(1, 5000) i""");
+        String items = IntStream.rangeClosed(1, 101).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        for (String query : List.of(
+                "SELECT sum(code) FROM raw, unnest(string_to_array(codes, ',')::int[]) code WHERE is_public OR customer IN (%s)",
+                """
+                SELECT sum(code) FROM (SELECT * FROM raw JOIN generate_series(1, 3) code ON codes::int = code) r
+                WHERE is_public OR customer IN (%s)""", """
+                SELECT sum(code) FROM (
+                    SELECT code, CASE WHEN is_public THEN true ELSE customer IN (%s) END AS is_visible
+                    FROM raw, unnest(string_to_array(codes, ',')::int[]) code) r WHERE is_visible""")) {
+            assertThat(local.queryValue(query.formatted(items))).as(query).isEqualTo("1010");
+        }
+    }
+
+    @Test
     void equalIntervalsKeepNullsOfCorrelatedSubqueriesApart() {
         local.execute(
                 "CREATE TABLE orders AS SELECT i AS customer, 1 AS product, date '2024-06-01' AS day FROM generate_series(1, 100) i");

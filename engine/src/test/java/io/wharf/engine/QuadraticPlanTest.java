@@ -74,6 +74,45 @@ class QuadraticPlanTest extends EngineTestBase {
     }
 
     @Test
+    void appliesLongListBelowJoin() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE shipments AS SELECT i AS id, i % 10 AS route FROM generate_series(1, 1000000) i""");
+        String items = IntStream.rangeClosed(0, 100)
+                .mapToObj(index -> Integer.toString(9 - 2 * index))
+                .collect(Collectors.joining(", "));
+        String join = "shipments a JOIN shipments b ON a.route = b.route";
+        for (String source : List.of(
+                join,
+                "shipments b JOIN shipments a USING (route)",
+                "(SELECT a.id, b.id AS other_id FROM " + join + ") a")) {
+            assertThat(local.queryValue(
+                            "SELECT count(*) FROM %s WHERE a.id = 0 OR a.id IN (%s)".formatted(source, items)))
+                    .isEqualTo("500000");
+        }
+    }
+
+    @Test
+    void existsSkipsComputedColumnOfUnmatchedRow() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE lines AS SELECT i AS id, CASE WHEN i = 5 THEN 3000000 ELSE i END AS quantity, 1000 AS price FROM generate_series(1, 5000) i;
+                CREATE TABLE budgets AS SELECT i AS id, i * 900 AS amount FROM generate_series(1, 300) i WHERE i <> 5;
+                CREATE VIEW totals AS SELECT id, quantity * price AS total FROM lines""");
+        assertThat(local.queryValue("""
+                SELECT count(*) FROM budgets b WHERE EXISTS (SELECT FROM totals t WHERE t.id = b.id AND t.total > b.amount)""")).isEqualTo("299");
+    }
+
+    @Test
+    void outerJoinOnComputedAlternativesUsesKeyOfWhere() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE legs AS SELECT i / 7 AS shipment, i % 7 AS leg FROM generate_series(0, 489999) i""");
+        assertThat(local.queryValue("""
+                SELECT count(*) FROM legs a LEFT JOIN legs b ON a.leg = b.leg + 1 OR a.leg = b.leg - 1 WHERE a.shipment = b.shipment""")).isEqualTo("840000");
+    }
+
+    @Test
     void joinsOnComputedAlternativeKeys() {
         assertThat(local.queryValue("""
                 SELECT count(*) FROM generate_series(1, 500000) a JOIN generate_series(1, 500000) b ON a = b + 1 OR a = b - 1""")).isEqualTo("999998");

@@ -12,6 +12,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,17 @@ class QueryKnownIssuesTest {
     void joinsOnNestedAlternativeKeys() throws SQLException {
         assertThat(queryValue("""
                 SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 2 - 1 OR a = b - 1""", Duration.ofSeconds(10))).isEqualTo("1999998");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "statement timeout")
+    void searchesLongListAfterOrAboveOuterJoin() throws SQLException {
+        String items = IntStream.rangeClosed(1, 10_000)
+                .mapToObj(index -> "'key" + index + "'")
+                .collect(Collectors.joining(", "));
+        assertThat(queryValue("""
+                SELECT count(*) FROM generate_series(0, 20000000) a LEFT JOIN generate_series(0, 1) b ON a = b
+                WHERE b = 0 OR 'key' || a IN (%s)""".formatted(items), Duration.ofSeconds(10))).isEqualTo("10001");
     }
 
     private static String queryValue(String sql) throws SQLException {

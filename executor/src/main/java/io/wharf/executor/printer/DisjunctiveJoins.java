@@ -140,7 +140,8 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
 
     /** Returns key pairs of which one is equal wherever {@code condition} is TRUE, or none. */
     private static List<Alternative> listAlternatives(Expression condition, Plan.Join join) {
-        return switch (condition instanceof Expression.Comparison comparison
+        // A lowered outer join cannot use the keys of WHERE, so computed keys stay fallible there.
+        return switch (join.kind() == Plan.JoinKind.INNER && condition instanceof Expression.Comparison comparison
                 ? WideKeys.widenComparison(comparison)
                 : condition) {
             case Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)

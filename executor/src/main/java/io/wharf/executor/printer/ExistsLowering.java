@@ -43,7 +43,7 @@ final class ExistsLowering {
                 .orElse(expression);
     }
 
-    /** Applies if all other correlated conjuncts are keys, and the inequality guards none that can fail. */
+    /** Applies if all other correlated conjuncts are keys, the inequality reads stored columns, and nothing in the subquery can fail. */
     private Optional<Expression> lowerInequality(List<Expression> conjuncts, ExistsExtrema extrema) {
         List<Expression> residuals = conjuncts.stream()
                 .filter(conjunct -> !isInner(conjunct) && !hasKey(conjunct))
@@ -53,9 +53,10 @@ final class ExistsLowering {
                 || !ExistsExtrema.isSupported(inequality)
                 || isOuter(inequality)
                 || conjuncts.stream().noneMatch(this::hasKey)
-                || conjuncts.stream()
-                        .dropWhile(conjunct -> !residuals.contains(conjunct))
-                        .anyMatch(Fallibility::canFail)
+                || conjuncts.stream().anyMatch(Fallibility::canFail)
+                || Fallibility.canQueryFail(input)
+                || !Expressions.getReferencedSymbols(inequality.left()).stream()
+                        .allMatch(symbol -> SymbolOrigins.isScannedColumn(symbol, input))
                 || !Determinism.isRepeatable(input)) {
             return Optional.empty();
         }

@@ -59,14 +59,16 @@ final class ExpressionPrinter {
     /** Whether the expression being printed is in a branch that not every row takes. */
     private boolean isInBranch;
 
-    /** Whether the condition being printed may guard a computed column, below which DuckDB would not push a Java call. */
-    private boolean isGuard;
+    /** Whether {@link InListPlacement} allows a Java call for a long IN list in the expression being printed. */
+    private boolean allowsJavaSearch;
 
     private int volatileConditionCount;
     private int letDepth;
     private int disjunctionDepth;
 
-    ExpressionPrinter(PlanPrinter plans, PrintTarget target, ZoneId timeZone, SymbolOrigins origins) {
+    ExpressionPrinter(
+            PlanPrinter plans, PrintTarget target, ZoneId timeZone, SymbolOrigins origins, boolean allowsJavaSearch) {
+        this.allowsJavaSearch = allowsJavaSearch;
         this.origins = origins;
         this.plans = plans;
         this.calls = new CallPrinter(target, timeZone, this::printExpression);
@@ -153,14 +155,10 @@ final class ExpressionPrinter {
 
     /** Prints the condition of a filter or a join on the rows of {@code input}. */
     String printCondition(Expression condition, Plan input) {
-        boolean wasGuard = isGuard;
-        isGuard = Expressions.anyMatch(condition, Expression.InList.class::isInstance)
-                && Plans.containsNode(
-                        input,
-                        node -> node instanceof Plan.Project
-                                && Plans.getExpressions(node).stream().anyMatch(Fallibility::canFail));
+        boolean allowedJavaSearch = allowsJavaSearch;
+        allowsJavaSearch = InListPlacement.allowsCallInCondition(condition, input);
         String sql = printCondition(condition);
-        isGuard = wasGuard;
+        allowsJavaSearch = allowedJavaSearch;
         return sql;
     }
 
@@ -237,7 +235,7 @@ final class ExpressionPrinter {
         return in.items().size()
                         > (isInBranch || disjunctionDepth > 0 ? MAX_CONDITIONAL_ITEM_COUNT : MAX_PRINTED_ITEM_COUNT)
                 && in.items().stream().allMatch(Expression.Constant.class::isInstance)
-                && !isGuard
+                && allowsJavaSearch
                 && type.kind() != TypeKind.JSONB
                 && type.elementType() == null;
     }

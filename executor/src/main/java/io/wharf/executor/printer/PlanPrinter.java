@@ -41,9 +41,10 @@ public final class PlanPrinter {
     private final Multiset<Integer> scannedTableIds = HashMultiset.create();
     private int aliasCount;
 
-    private PlanPrinter(PrintTarget target, ZoneId timeZone, SymbolOrigins origins) {
+    private PlanPrinter(PrintTarget target, ZoneId timeZone, Plan root) {
         this.target = target;
-        this.expressions = new ExpressionPrinter(this, target, timeZone, origins);
+        this.expressions = new ExpressionPrinter(
+                this, target, timeZone, new SymbolOrigins(root), InListPlacement.allowsCallsInOutputs(root));
         this.aggregates = new AggregatePrinter(expressions);
         this.seriesBlocks = new SeriesBlocks(expressions);
     }
@@ -53,7 +54,7 @@ public final class PlanPrinter {
         Plan plan = EvaluationBarriers.insertBarriers(
                 OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))),
                 guardsRangeKeys);
-        PlanPrinter printer = new PlanPrinter(target, timeZone, new SymbolOrigins(plan));
+        PlanPrinter printer = new PlanPrinter(target, timeZone, plan);
         Plans.forEachNode(plan, node -> {
             printer.usedSymbols.addAll(Plans.getReferencedSymbols(node));
             if (node instanceof Plan.CommonTableScan scan) {
