@@ -114,8 +114,9 @@ class QuadraticPlanTest extends EngineTestBase {
 
     @Test
     void joinsOnComputedAlternativeKeys() {
+        local.execute("SET enable_local_executor = off");
         assertThat(local.queryValue("""
-                SELECT count(*) FROM generate_series(1, 500000) a JOIN generate_series(1, 500000) b ON a = b + 1 OR a = b - 1""")).isEqualTo("999998");
+                SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 1 OR a = b - 1""")).isEqualTo("1999998");
     }
 
     @Test

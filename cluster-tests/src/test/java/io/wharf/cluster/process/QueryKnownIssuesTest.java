@@ -41,6 +41,15 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void filterGuardsColumnThatALateralSubqueryReads() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(*) FROM (SELECT i, 4 / i AS ratio FROM generate_series(0, 2) i) r,
+                    LATERAL (SELECT z FROM generate_series(1, r.ratio) z) l
+                WHERE EXISTS (SELECT FROM generate_series(1, 9) k WHERE k = i)""")).isEqualTo("6");
+    }
+
+    @Test
     @KnownIssue(failurePattern = "integer out of range")
     void inequalityGuardsKeyOfExists() throws SQLException {
         assertThat(queryValue("""
