@@ -5,8 +5,8 @@
 
 **Cause.** The Java forms compared boxed values, which do not carry their type.
 
-**Fix.** They compare the equality key of jsonb. `array_sort`, `min` and `max` get 0A000, like every other ordering of jsonb.
+**Fix.** They compare the equality key of jsonb. `min` and `max` get 0A000, except [in a stored view](bug-upgrade-rejects-stored-expressions.md).
 
-**Cost.** Those three no longer run on jsonb arrays.
+**Cost.** Those two no longer run on jsonb arrays.
 
 **Test.** `expression_forms.sql` of `DifferentialTest`.

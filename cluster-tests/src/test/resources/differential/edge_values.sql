@@ -27,8 +27,9 @@ SELECT CASE kind WHEN 1 THEN 'one' END, nullif(kind, 1), CASE WHEN kind = 1 THEN
 SELECT kind, percentile_disc(kind / 2.0) WITHIN GROUP (ORDER BY id) FROM sales GROUP BY ROLLUP (kind);
 SELECT kind, parity, percentile_cont((coalesce(kind, 2) + coalesce(parity, 2)) / 4.0) WITHIN GROUP (ORDER BY kind) FROM sales GROUP BY CUBE (kind, parity);
 SELECT percentile_disc(kind / 2.0) WITHIN GROUP (ORDER BY id) FROM sales;
-SELECT greatest(document, '5') FROM sales; -- refused
-SELECT least(ARRAY[document], ARRAY['5'::jsonb]) FROM sales; -- refused
+SELECT greatest(document, '5') FROM sales;
+SELECT max(ARRAY[document]) OVER () FROM sales; -- refused
+SELECT least(ARRAY[document], ARRAY['5'::jsonb]) FROM sales;
 SELECT greatest(document::json, '5') FROM sales;
 -- A listed key keeps its trailing spaces.
 CREATE TABLE codes (code char(4) PRIMARY KEY, uses int);

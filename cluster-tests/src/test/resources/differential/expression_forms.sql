@@ -47,7 +47,9 @@ SELECT id FROM amounts WHERE amount BETWEEN 0.125000000000000000000000001 AND 0.
 -- The elements of a jsonb array are equal whatever the scale of their numbers.
 SELECT a @> '{1.0}', a <@ '{1.00}', a && '{1.0}', array_position(a, '1.0'), array_remove(a, '1.0'), array_replace(a, '1.0', '2'), '1.0' = ANY (a), '1.0' <> ALL (a) FROM (VALUES ('{1}'::jsonb[]), ('{10,NULL}')) v(a);
 SELECT '1.0' = ANY (a) FROM (VALUES ('{1}'::jsonb[]), ('{10}')) v(a);
-SELECT array_sort('{10,9}'::jsonb[]); -- refused
+SELECT array_sort('{10,NULL,9}'::jsonb[]);
+SELECT array_sort('{10,9}'::json[]);
+WITH documents AS (SELECT unnest(ARRAY['[]', 'null', '"a"', '"B"', '9', '10.0', '-1', 'true', 'false', '[[]]', '[null]', '[2]', '[1, 1]', '{}', '{"b": 1}', '{"aa": 1}', '{"b": 10}', '{"b": 9}', '{"b": 1, "aa": 2}', '{"c": 1, "aa": 1}', NULL]::jsonb[]) AS document) SELECT a.document, b.document, greatest(a.document, b.document), least(ARRAY[a.document], ARRAY[b.document, '1']) FROM documents a, documents b;
 SELECT max(ARRAY[to_jsonb(i)]) FROM generate_series(9, 10) i; -- refused
 -- FILTER does not apply to direct arguments.
 SELECT i % 3, percentile_disc(95 / 100.0) WITHIN GROUP (ORDER BY i) FILTER (WHERE i % 3 > 0), string_agg(DISTINCT (i % 2)::text, chr(44)) FILTER (WHERE i > 1) FROM generate_series(1, 100) i GROUP BY ROLLUP (1);

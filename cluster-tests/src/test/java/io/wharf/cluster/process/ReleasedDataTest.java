@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,35 @@ class ReleasedDataTest {
             checkConstraints(cluster);
             checkPrivileges(cluster);
             cluster.runWharf("verify");
+        }
+    }
+
+    @Test
+    void evaluatesStoredExpressionsOfFirstRelease(@TempDir Path directory) throws Exception {
+        unpackFixture("72a5b8e-expressions", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            for (String setting : List.of("on", "off")) {
+                String setup = "SET enable_local_executor = " + setting + ";";
+                assertThat(cluster.runPsql(NODE_ID, "\\set QUIET on\n" + setup + """
+                        TABLE nested; TABLE compared ORDER BY weight; TABLE aggregated; TABLE ungrouped;
+                        BEGIN; INSERT INTO parcels VALUES (3, '1') RETURNING priority, codes; ROLLBACK;
+                        """)
+                                .lines())
+                        .containsExactly(
+                                "3",
+                                "1|10|{9}|{9,10}|{9}|9",
+                                "2|11|{10}|{10,11}|{11}|11",
+                                "{9}|{11,NULL}|",
+                                "1",
+                                "1|{9,11}");
+                for (String sql :
+                        List.of("INSERT INTO parcels VALUES (-1)", "SELECT coalesce(weight, 2 / 0) FROM guarded")) {
+                    assertThatThrownBy(() -> cluster.executeSql(NODE_ID, setup + sql))
+                            .hasMessageContaining("division by zero");
+                }
+                assertThatThrownBy(() -> cluster.executeSql(NODE_ID, setup + "INSERT INTO parcels VALUES (100)"))
+                        .hasMessageContaining("violates check constraint");
+            }
         }
     }
 

@@ -30,13 +30,15 @@ public final class CommandQueries {
     private static final List<ResultColumn> EXPLAIN_COLUMNS = List.of(new ResultColumn("QUERY PLAN", SqlType.TEXT));
 
     private final Command command;
+    private final List<Plan> definitionPlans;
     private final Supplier<PreparedQuery> mainQuery;
     private final Supplier<Optional<PointWrite>> pointWrite;
     private final Supplier<Boolean> changesSettings;
     private final Supplier<Boolean> readsStatementTime;
     private volatile boolean constantsAreChecked;
 
-    CommandQueries(Command command, List<SqlType> parameterTypes, QueryExecutor executor) {
+    CommandQueries(Command command, List<SqlType> parameterTypes, List<Plan> definitionPlans, QueryExecutor executor) {
+        this.definitionPlans = definitionPlans;
         this.command = command;
         this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
         this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config")));
@@ -128,7 +130,7 @@ public final class CommandQueries {
         if (!constantsAreChecked) {
             Plan plan = findMainPlan(command);
             if (plan != null) {
-                ConstantChecker.checkPlan(plan, session);
+                ConstantChecker.checkPlan(plan, definitionPlans, session);
             }
             constantsAreChecked = true;
         }

@@ -121,6 +121,6 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
                 return plan.getQueries();
             }
         }
-        return new CommandQueries(bound.command(), bound.parameterTypes(), executor);
+        return new CommandQueries(bound.command(), bound.parameterTypes(), bound.definitionPlans(), executor);
     }
 }

@@ -140,7 +140,16 @@ final class Aggregation {
             return result;
         }
 
-        Set<Symbol> usedSymbols = Expressions.getReferencedSymbols(rewriteOverGroups(argument));
+        Set<Symbol> usedSymbols;
+        try {
+            usedSymbols = Expressions.getReferencedSymbols(rewriteOverGroups(argument));
+        } catch (WharfException error) {
+            if (error.getSqlState() != SqlState.GROUPING_ERROR || !context.isInStoredText()) {
+                throw error;
+            }
+            // Earlier releases accepted an ungrouped column in a view, and read it from one row of the group.
+            return result;
+        }
         Map<Expression, Symbol> usedKeys = Maps.filterValues(keys, usedSymbols::contains);
         List<Expression.When> whens = groupingSets.stream()
                 .map(set -> Maps.filterKeys(usedKeys, key -> !set.contains(key)))

@@ -48,6 +48,7 @@ final class BindContext {
     private boolean retainsNumericCasts;
     private final Set<Symbol> keyDependentSymbols = new HashSet<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
+    private final List<Plan> definitionPlans = new ArrayList<>(0);
     private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
@@ -333,6 +334,17 @@ final class BindContext {
             source = statementSource;
             areNationalLiteralsTyped = wereTyped;
         }
+    }
+
+    /** Returns the mutable list for {@link BoundStatement#definitionPlans}. */
+    List<Plan> getDefinitionPlans() {
+        return definitionPlans;
+    }
+
+    /** Adds {@code expression}, a bound default or check, to {@link #getDefinitionPlans}. */
+    Expression recordDefinition(Expression expression) {
+        definitionPlans.add(new Plan.Values(List.of(), List.of(List.of(expression))));
+        return expression;
     }
 
     /** Counts a literal with the prefix N, and returns whether it has the type bpchar. */

@@ -39,7 +39,8 @@ public final class Binder {
                 Set.copyOf(context.getRoleNames()),
                 context.getRelations().getLiteralSchemaNames(),
                 context.getPastTables().listTables(),
-                Set.copyOf(context.getCascadedRelationIds()));
+                Set.copyOf(context.getCascadedRelationIds()),
+                List.copyOf(context.getDefinitionPlans()));
     }
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {

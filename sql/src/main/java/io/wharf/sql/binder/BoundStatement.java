@@ -5,6 +5,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
+import io.wharf.sql.plan.Plan;
 import java.util.List;
 import java.util.Set;
 
@@ -21,6 +22,7 @@ import java.util.Set;
  * @param roleNames the roles that {@code regrole} literals name, which must exist at each execution
  * @param literalSchemaNames the user schemas that qualify the {@code regclass} literals of the text itself
  * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
+ * @param definitionPlans the bound forms of the stored views, defaults and checks that the command uses
  */
 public record BoundStatement(
         Command command,
@@ -33,4 +35,5 @@ public record BoundStatement(
         Set<String> roleNames,
         Set<String> literalSchemaNames,
         List<PastTable> pastTables,
-        Set<Long> cascadedRelationIds) {}
+        Set<Long> cascadedRelationIds,
+        List<Plan> definitionPlans) {}

@@ -9,6 +9,7 @@ import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.CallModifiers;
 import io.wharf.sql.ast.ExpressionSyntax.FunctionCall;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.WindowSyntax;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.AsciiFunctions;
@@ -61,6 +62,9 @@ final class CallBinder {
     private static final Set<String> TEXT_FUNCTIONS =
             Set.of("format", "concat", "concat_ws", "quote_literal", "quote_nullable");
 
+    /** Earlier releases accepted json in these, which a stored definition still compares as text. */
+    private static final Set<String> ORDERING_FUNCTIONS = Set.of("greatest", "least", "array_sort");
+
     private final ExpressionBinder binder;
     private final BindContext context;
     private final Clause clause;
@@ -90,14 +94,14 @@ final class CallBinder {
         }
         CallModifiers modifiers = Objects.requireNonNullElse(call.modifiers(), CallModifiers.NONE);
         if (modifiers.window() != null) {
-            return bindWindowCall(name, call, modifiers, modifiers.window());
+            return rebindJsonbExtreme(name, call, bindWindowCall(name, call, modifiers, modifiers.window()));
         } else if (FunctionCatalog.isWindowFunction(name)) {
             throw modifiers.withinGroup()
                     ? WharfException.createUnsupported("the hypothetical-set aggregate " + name)
                     : new WharfException(
                             SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
         } else if (FunctionCatalog.isAggregate(name)) {
-            return bindAggregateCall(name, call, modifiers);
+            return rebindJsonbExtreme(name, call, bindAggregateCall(name, call, modifiers));
         }
         Expression result = bindPlainCall(name, call);
         if (call.modifiers() != null) {
@@ -106,6 +110,22 @@ final class CallBinder {
                     "aggregate syntax specified, but " + name + " is not an aggregate function");
         }
         return result;
+    }
+
+    /**
+     * Returns {@code bound}, unless {@code call} is the minimum or maximum of jsonb arrays, which the executors would compare as text.
+     * Only a stored definition of an earlier release has such a call.
+     */
+    private Expression rebindJsonbExtreme(String name, FunctionCall call, Expression bound) {
+        if (!(name.equals("min") || name.equals("max"))
+                || !SqlType.JSONB.equals(bound.type().elementType())) {
+            return bound;
+        }
+        Expression texts = bindCall(new FunctionCall(
+                new QualifiedName(List.of("array_agg"), call.offset()),
+                List.of(new ExpressionSyntax.TypeCast(call.arguments().getFirst(), SqlType.TEXT, call.offset())),
+                call.modifiers()));
+        return createFunctionCall("wharf_jsonb_array_" + name, List.of(texts));
     }
 
     private Expression bindPlainCall(String name, FunctionCall call) {
@@ -200,8 +220,12 @@ final class CallBinder {
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         context.getTextForms().checkArguments(function.name(), function.argumentTypes());
-        if (function.name().equals("greatest") || function.name().equals("least")) {
-            Comparisons.checkComparable(function.resultType(), true);
+        if (ORDERING_FUNCTIONS.contains(function.name()) && !context.isInStoredText()) {
+            if (function.name().equals("array_sort")
+                    && SqlType.JSON.equals(function.resultType().elementType())) {
+                throw WharfException.createUnsupported("ordering of json values");
+            }
+            Comparisons.rejectJson(function.resultType(), true);
         }
         if (AsciiFunctions.dependsOnCollation(function.name())
                 && context.getCollations().isAscii(arguments)) {
@@ -320,7 +344,7 @@ final class CallBinder {
         }
         context.getTextForms().checkArguments(name, Coercions.getTypes(arguments));
         AggregateFunction function = FunctionCatalog.resolveAggregate(name, Coercions.getTypes(arguments));
-        if (name.equals("min") || name.equals("max")) {
+        if ((name.equals("min") || name.equals("max")) && !context.isInStoredText()) {
             Comparisons.checkComparable(function.resultType(), true);
         }
         return function;

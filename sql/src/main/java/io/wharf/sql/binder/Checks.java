@@ -133,7 +133,7 @@ final class Checks {
         table.checks().stream()
                 .sorted(Comparator.comparing(CheckConstraint::name))
                 .forEach(check -> whens.add(new Expression.When(
-                        new Expression.Not(bindText(context, table, check.sql(), row)),
+                        new Expression.Not(context.recordDefinition(bindText(context, table, check.sql(), row))),
                         createViolation(table, check))));
         return WriteTarget.selectValue(whens, Expressions.TRUE);
     }

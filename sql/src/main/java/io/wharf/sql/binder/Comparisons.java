@@ -73,14 +73,18 @@ final class Comparisons {
 
     /** Throws unless values of {@code type} can be grouped or, if {@code ordered}, sorted. */
     static void checkComparable(SqlType type, boolean ordered) {
-        TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
-        if (kind == TypeKind.JSON) {
+        rejectJson(type, ordered);
+        if (ordered && Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.JSONB) {
+            throw WharfException.createUnsupported("ordering of jsonb values");
+        }
+    }
+
+    /** Throws 42883 if {@code type} is json or its array type, which have no operators. */
+    static void rejectJson(SqlType type, boolean ordered) {
+        if (Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.JSON) {
             throw new WharfException(
                     SqlState.UNDEFINED_FUNCTION,
                     "could not identify an " + (ordered ? "ordering" : "equality") + " operator for type " + type);
-        }
-        if (kind == TypeKind.JSONB && ordered) {
-            throw WharfException.createUnsupported("ordering of jsonb values");
         }
     }
 

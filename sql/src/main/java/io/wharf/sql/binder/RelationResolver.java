@@ -212,6 +212,9 @@ final class RelationResolver {
         });
         expandedView = enclosingView;
         Plan plan = query.toPlan(context);
+        if (enclosingView == null) {
+            context.getDefinitionPlans().add(plan);
+        }
         // The executors keep a fallible condition above a Project, so that it never reads a row that the view hides.
         return BoundQuery.of(
                 plan instanceof Plan.Project || Plans.getInputs(plan).isEmpty()

@@ -196,8 +196,10 @@ final class WriteTarget {
         if (sql == null) {
             return Coercions.createNull(column.type());
         }
-        return context.bindStoredText(() -> bindDefault(
+        boolean isRecorded = parsedDefaults.containsKey(columnIndex);
+        Expression value = context.bindStoredText(() -> bindDefault(
                 context, parsedDefaults.computeIfAbsent(columnIndex, _ -> Parser.parseExpression(sql)), column));
+        return isRecorded ? value : context.recordDefinition(value);
     }
 
     static Expression bindDefault(BindContext context, ExpressionSyntax syntax, ColumnDefinition column) {

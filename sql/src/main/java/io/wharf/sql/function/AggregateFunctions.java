@@ -62,7 +62,6 @@ final class AggregateFunctions {
     /** Defines an aggregate that is one native call with the type of its first argument. */
     private static String printArrayExtremum(String name, SqlType arrayType) {
         return switch (Objects.requireNonNull(arrayType.elementType()).kind()) {
-            case JSON, JSONB -> throw WharfException.createUnsupported("ordering of JSON values");
             // The display scale of one element must not take precedence over the next element.
             case NUMERIC -> "arg_" + name + "({0}, {key0})";
             default -> name + "({0})";

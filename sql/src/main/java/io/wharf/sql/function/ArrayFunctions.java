@@ -1,13 +1,11 @@
 package io.wharf.sql.function;
 
 import io.wharf.common.AllocationBudget;
-import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.ValueSizes;
 import io.wharf.data.Values;
 import io.wharf.data.format.TextFormat;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -75,14 +73,10 @@ final class ArrayFunctions {
                                 .toList());
         registry.define("array_reverse(anyarray) -> anyarray")
                 .withJava(call -> call.getList(0).reversed());
-        registry.define("array_sort(anyarray) -> anyarray").withJava(call -> {
-            if (Set.of(SqlType.JSON, SqlType.JSONB).contains(call.getElementType(0))) {
-                throw WharfException.createUnsupported("ordering of JSON values");
-            }
-            return call.getList(0).stream()
-                    .sorted(Comparator.nullsLast(Values::compareValues))
-                    .toList();
-        });
+        registry.define("array_sort(anyarray) -> anyarray")
+                .withJava(call -> call.getList(0).stream()
+                        .sorted((left, right) -> JsonbOrder.compareValues(left, right, call.getElementType(0)))
+                        .toList());
     }
 
     /** Defines the functions that take or return subscripts, for arrays whose first subscript is {@code lowerBound}. */

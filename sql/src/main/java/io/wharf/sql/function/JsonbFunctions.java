@@ -8,7 +8,10 @@ import io.wharf.common.AllocationBudget;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
 import io.wharf.data.format.JsonText;
+import io.wharf.data.format.TextFormat;
+import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -65,6 +68,19 @@ public final class JsonbFunctions {
                 (root, call) -> editDocument(
                         root, call.getList(1), parseArgument(call, 2), call.size() < 4 || call.getBoolean(3)));
         defineEdit(registry, "jsonb_strip_nulls(jsonb) -> jsonb", (root, _) -> removeNullMembers(root));
+        defineArrayExtreme(registry, "max", 1);
+        defineArrayExtreme(registry, "min", -1);
+    }
+
+    /** The argument has the texts of the compared arrays, because arrays do not nest. */
+    private static void defineArrayExtreme(Registry registry, String aggregateName, int direction) {
+        SqlType type = SqlType.createArray(SqlType.JSONB);
+        registry.define("wharf_jsonb_array_" + aggregateName + "(text[]) -> jsonb[]")
+                .withJava(call -> call.getList(0).stream()
+                        .filter(Objects::nonNull)
+                        .map(text -> TextFormat.parseValue((String) text, type, ZoneOffset.UTC))
+                        .max((left, right) -> direction * JsonbOrder.compareValues(left, right, type))
+                        .orElse(null));
     }
 
     /** Returns the normal form {@code json} without the zeros that end its numbers' fractions, so that equal values have equal text. */

@@ -3,8 +3,8 @@ package io.wharf.sql.function;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TypeKind;
-import io.wharf.data.Values;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,10 +94,11 @@ final class SystemFunctions {
     private static void defineExtreme(Registry registry, String name, int direction) {
         registry.define(name + "(anyelement...) -> anyelement")
                 .withNullArguments()
-                // DuckDB compares these intervals field by field.
-                .withSqlRule(site -> Objects.requireNonNullElse(site.getType(0).elementType(), site.getType(0))
-                                        .kind()
-                                == TypeKind.INTERVAL
+                // DuckDB compares these intervals field by field, and jsonb as text.
+                .withSqlRule(site -> Set.of(TypeKind.INTERVAL, TypeKind.JSONB)
+                                .contains(Objects.requireNonNullElse(
+                                                site.getType(0).elementType(), site.getType(0))
+                                        .kind())
                         ? null
                         : name + "(" + printExtremeArguments(site) + ")")
                 .withJava(call -> {
@@ -106,7 +107,8 @@ final class SystemFunctions {
                         Object value = call.findValue(index);
                         if (value != null
                                 && (extreme == null
-                                        || Integer.signum(Values.compareValues(value, extreme)) == direction)) {
+                                        || Integer.signum(JsonbOrder.compareValues(value, extreme, call.getType(0)))
+                                                == direction)) {
                             extreme = value;
                         }
                     }

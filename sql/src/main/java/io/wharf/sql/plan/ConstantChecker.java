@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the data errors of constant expressions, which PostgreSQL's planner evaluates even if no row does. Like that
- * planner, it skips unused outputs of subqueries and what a constant condition excludes.
+ * planner, it skips unused outputs of subqueries and what a constant condition excludes. Unlike it, it leaves the errors in
+ * the branches of stored definitions to the rows that evaluate them, because definitions of the first release rely on that.
  */
 public final class ConstantChecker {
     private static final String DATA_EXCEPTION_CLASS = "22";
@@ -47,6 +48,7 @@ public final class ConstantChecker {
     private static final Result TRUE = new Known(true);
     private static final Result FALSE = new Known(false);
 
+    private final List<Plan> definitionPlans;
     private final SessionContext session;
     /** For each symbol, the expressions to check if the symbol is used. */
     private final Map<Symbol, List<Expression>> definitions = new HashMap<>();
@@ -54,19 +56,20 @@ public final class ConstantChecker {
     private final Set<Symbol> constantSymbols = new HashSet<>();
     private final Deque<Symbol> usedSymbols = new ArrayDeque<>();
 
-    private ConstantChecker(SessionContext session) {
+    private ConstantChecker(List<Plan> definitionPlans, SessionContext session) {
+        this.definitionPlans = definitionPlans;
         this.session = session;
     }
 
-    public static void checkPlan(Plan plan, SessionContext session) {
+    public static void checkPlan(Plan plan, List<Plan> definitionPlans, SessionContext session) {
         AllocationBudget.NODE.runWithinBudget(() -> {
-            checkUsedExpressions(plan, session);
+            checkUsedExpressions(plan, definitionPlans, session);
             return plan;
         });
     }
 
-    private static void checkUsedExpressions(Plan plan, SessionContext session) {
-        ConstantChecker checker = new ConstantChecker(session);
+    private static void checkUsedExpressions(Plan plan, List<Plan> definitionPlans, SessionContext session) {
+        ConstantChecker checker = new ConstantChecker(definitionPlans, session);
         checker.visitPlan(plan);
         checker.usedSymbols.addAll(plan.outputs());
         while (!checker.usedSymbols.isEmpty()) {
@@ -192,11 +195,12 @@ public final class ConstantChecker {
         Object[] values =
                 operands.stream().map(operand -> ((Known) operand).value()).toArray();
         return switch (expression) {
-            case Expression.Call call -> applyFunction(call.function(), values);
+            case Expression.Call call -> applyFunction(call, call.function(), values);
             case Expression.Cast cast
             when !(values[0] instanceof String
                     && DEFERRED_KINDS.contains(cast.type().kind())) ->
-                applyFunction(CastFunctions.createFunction(cast.operand().type(), cast.type(), cast.context()), values);
+                applyFunction(
+                        cast, CastFunctions.createFunction(cast.operand().type(), cast.type(), cast.context()), values);
             case Expression.Not _ -> new Known(Boolean.FALSE.equals(values[0]));
             case Expression.IsNull _ -> new Known(values[0] == null);
             case Expression.ArrayConstructor _ -> new Known(Arrays.asList(values));
@@ -219,7 +223,7 @@ public final class ConstantChecker {
         };
     }
 
-    private Result applyFunction(ScalarFunction function, @Nullable Object[] values) {
+    private Result applyFunction(Expression expression, ScalarFunction function, @Nullable Object[] values) {
         if (function.volatility() != Volatility.IMMUTABLE || DEFERRED_FUNCTIONS.contains(function.name())) {
             return Unknown.VARIABLE;
         }
@@ -229,10 +233,27 @@ public final class ConstantChecker {
                     : new Known(function.computeConstant(values, session));
         } catch (WharfException failure) {
             // The binder adds calls that raise other errors on purpose, such as that of a CHECK constraint.
-            if (failure.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+            if (failure.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)
+                    && !isGuardedInDefinition(expression)) {
                 throw failure;
             }
             return Unknown.POSSIBLY_CONSTANT;
         }
+    }
+
+    private boolean isGuardedInDefinition(Expression expression) {
+        return definitionPlans.stream()
+                .anyMatch(plan -> Plans.containsNode(
+                        plan,
+                        node -> Plans.getExpressions(node).stream()
+                                .anyMatch(root -> containsGuarded(root, expression))));
+    }
+
+    private static boolean containsGuarded(Expression root, Expression expression) {
+        return switch (root) {
+            case Expression.Case _, Expression.Coalesce _, Expression.And _, Expression.Or _ ->
+                Expressions.anyMatch(root, expression::equals);
+            default -> Expressions.getOperands(root).stream().anyMatch(operand -> containsGuarded(operand, expression));
+        };
     }
 }

@@ -1,0 +1,16 @@
+# Stricter expression rules broke stored definitions
+
+**Found by** the developers, who listed it in the changelog. A comparison of about 100 definitions before and after an upgrade from each release gave the cases.
+
+**Symptoms.** A view failed, or a check or default refused every write, if it had a failing constant in an untaken branch (written by 72a5b8e), `greatest`, `least`, `array_sort`,
+`min` or `max` on jsonb, or an ungrouped column as a percentile's fraction.
+
+**Cause.** Definitions are stored as text, and each new rule applied to that text too.
+
+**Fix.** `ConstantChecker` leaves the constants in the branches of stored definitions to the rows that evaluate them. One outside any branch fails for every row, and stays an error on an empty table. `greatest`, `least` and `array_sort` use PostgreSQL's order of jsonb, as do `min`
+and `max` in a stored view. Restoring the order by text would have restored wrong answers. A stored view may have an ungrouped fraction, and may compare json as text.
+
+**Cost.** Nothing tells which release wrote a definition, so a new one with such a branch also returns rows where PostgreSQL raises the error. So does a statement that repeats a
+failing constant of a definition that it uses. A check that compares jsonb may decide otherwise than before. A stored `min` or `max` of jsonb arrays holds its group's values in memory.
+
+**Tests.** `ReleasedDataTest.evaluatesStoredExpressionsOfFirstRelease`; `expression_forms.sql` of `DifferentialTest`.
