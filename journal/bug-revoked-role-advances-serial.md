@@ -6,10 +6,11 @@
 
 **Cause.** The right to share a generator was checked only when the copy was created.
 
-**Fix.** A write to a temporary table may call a generator of permanent tables only while the user may insert into one of them.
+**Fix.** A copy whose creator does not own the source records `requires_source_grant`. The permanent tables without that flag are the generator's sources. A write to a flagged or temporary
+table may call the generator only while the user or the table's owner may insert into a source, or if no source is left. A flag survives the replacement of the source by its owner's clone, which a table id would not.
 
-**Open.** A permanent copy, which needs `CREATE` on a schema, keeps the generator. Nothing records which permanent table is the source, so a check would also refuse the source's own writers. That needs a format change, which was not tried.
+**Limits.** A permanent copy from an earlier release has no flag, and nothing tells it from its source. Drop it, or the column's default.
 
-**Cost.** One pass over the catalog for each serial column of a written temporary table, except for superusers.
+**Cost.** An optional stored field. One pass over the catalog for each serial column of a written flagged or temporary table, except for superusers.
 
-**Tests.** `PrivilegeCoverageTest.temporaryCopyLosesSharedGeneratorWithInsertPrivilege`. `SideEffectKnownIssuesTest.revokedRoleCannotExhaustSerialThroughPermanentClone` is expected to fail.
+**Tests.** The tests of generators in `PrivilegeCoverageTest`.

@@ -138,4 +138,74 @@ class PrivilegeCoverageTest extends AccessTestBase {
         first.execute("COMMIT");
         assertThat(second.query("TABLE accounts")).isNotEmpty();
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE own.copied CLONE carriers",
+                "CREATE TABLE own.copied (LIKE carriers INCLUDING ALL)",
+                "CREATE TABLE own.staged CLONE carriers; CREATE TABLE own.copied CLONE own.staged",
+                "CREATE TEMPORARY TABLE staged CLONE carriers; CREATE TABLE own.copied CLONE staged",
+                "CREATE TABLE own.staged CLONE carriers; CREATE TEMPORARY TABLE copied CLONE own.staged"
+            })
+    void permanentCopyLosesSharedGeneratorWithInsertPrivilege(String copySql) {
+        local.execute(
+                expandNames(
+                        "CREATE TABLE carriers (id smallserial, quantity int); GRANT SELECT, INSERT ON carriers TO :first, :second"));
+        first.execute("CREATE SCHEMA own; SET search_path = own, public");
+        first.execute(copySql);
+        assertThat(first.queryValue("INSERT INTO copied DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
+        remote.execute(expandNames("REVOKE ALL ON carriers FROM :first"));
+        first.expectError("INSERT INTO copied (quantity) SELECT generate_series(1, 40000)", "42501");
+        first.expectError("UPDATE copied SET id = DEFAULT", "42501");
+        first.execute("INSERT INTO copied VALUES (7); DELETE FROM copied");
+        first.execute("CREATE TABLE own.later CLONE copied");
+        first.expectError("INSERT INTO later (quantity) SELECT generate_series(1, 40000)", "2200H");
+        assertThat(second.queryValue("INSERT INTO carriers DEFAULT VALUES RETURNING id"))
+                .isEqualTo("2");
+    }
+
+    @Test
+    void granteeOfCopyUsesGeneratorWithPrivilegeOfItsOwner() {
+        local.execute(expandNames("CREATE TABLE carriers (id serial); GRANT SELECT, INSERT ON carriers TO :first"));
+        first.execute(expandNames("CREATE SCHEMA own; CREATE TABLE own.copied CLONE carriers;"
+                + "GRANT USAGE ON SCHEMA own TO :second; GRANT INSERT ON own.copied TO :second"));
+        second.execute("INSERT INTO own.copied DEFAULT VALUES");
+        remote.execute(expandNames("REVOKE INSERT ON carriers FROM :first"));
+        second.expectError("INSERT INTO own.copied DEFAULT VALUES", "42501");
+        remote.execute("DROP TABLE carriers");
+        second.execute("INSERT INTO own.copied DEFAULT VALUES");
+    }
+
+    @Test
+    void copyByOwnerReplacesSourceOfGenerator() {
+        first.execute(expandNames("CREATE SCHEMA own; CREATE TABLE own.carriers (id serial);"
+                + "GRANT ALL ON SCHEMA own TO :second; GRANT SELECT, INSERT ON own.carriers TO :second"));
+        second.execute("CREATE TABLE own.copied CLONE own.carriers");
+        first.execute("CREATE TABLE own.replacement CLONE own.carriers; DROP TABLE own.carriers");
+        second.expectError("INSERT INTO own.copied DEFAULT VALUES", "42501");
+        assertThat(first.queryValue("INSERT INTO own.replacement DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
+    }
+
+    @Test
+    void superuserReadsViewWithPrivilegesOfItsOwner() {
+        remote.execute(expandNames("CREATE VIEW balances AS TABLE accounts; ALTER VIEW balances OWNER TO :first"));
+        remote.execute("CREATE VIEW report AS TABLE balances; CREATE TABLE shaped (LIKE balances)");
+        for (String sql : List.of(
+                "TABLE balances",
+                "TABLE report",
+                "CREATE TABLE copied AS TABLE report",
+                "INSERT INTO shaped TABLE balances",
+                "COPY (TABLE balances) TO STDOUT")) {
+            remote.expectError(sql, "42501");
+        }
+        local.execute(expandNames("GRANT SELECT ON accounts TO :first"));
+        assertThat(remote.query("TABLE report")).hasSize(2);
+        remote.execute("BEGIN; TABLE report");
+        local.execute("CREATE OR REPLACE VIEW balances AS TABLE shaped; DROP TABLE accounts");
+        first.execute("SELECT count(*) FROM pg_class");
+        assertThat(remote.query("TABLE report")).hasSize(2);
+    }
 }

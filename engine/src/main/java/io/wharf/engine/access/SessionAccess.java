@@ -113,7 +113,8 @@ public final class SessionAccess {
                 throw GrantEditor.createUndefined(SqlState.UNDEFINED_OBJECT, "role", roleName);
             }
         }
-        if (user.isSuperuser()) {
+        if (user.isSuperuser()
+                && (statement.viewSourceIds().isEmpty() || CommandQueries.findMainPlan(statement.command()) == null)) {
             return;
         }
         boolean hasNewRoles = !user.hasOnlyRolesOf(snapshotPrincipal);
@@ -232,10 +233,14 @@ public final class SessionAccess {
 
     private SchemaChange separateGenerators(
             SchemaChange change, boolean isClone, SchemaCatalog catalog, Transaction transaction) {
-        if (principal.isSuperuser()
-                || !(change instanceof SchemaChange.CreateRelation(TableDefinition table))
+        if (!(change instanceof SchemaChange.CreateRelation(TableDefinition table))
                 || table.identities().isEmpty()) {
             return change;
+        }
+        if (principal.isSuperuser()) {
+            return new SchemaChange.CreateRelation(table.withIdentities(table.identities().stream()
+                    .map(identity -> identity.withRequiresSourceGrant(false))
+                    .toList()));
         }
         StatementChecker checker =
                 new StatementChecker(principal, this, readCurrentObjects(catalog, transaction, false));

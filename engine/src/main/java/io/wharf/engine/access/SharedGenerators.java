@@ -7,26 +7,44 @@ import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Lets a copy of a table share a generator only if its creator could also advance that generator through the source. */
 record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Database database) {
     /** Unless {@code isClone}, a counter of the new {@code table} that no other table has is unused. */
     TableDefinition separateGenerators(TableDefinition table, boolean isClone) {
         return table.withIdentities(table.identities().stream()
-                .map(identity -> {
-                    List<RelationDefinition> sources = listTables(catalog, identity.counterId());
-                    return (sources.isEmpty() && !isClone) || sources.stream().anyMatch(checker::canInsert)
-                            ? identity
-                            : forkGenerator(identity, table.id());
-                })
+                .map(identity -> separateGenerator(identity, table.id(), isClone))
                 .toList());
     }
 
-    static List<RelationDefinition> listTables(SchemaCatalog catalog, long counterId) {
+    private Identity separateGenerator(Identity identity, long tableId, boolean isClone) {
+        List<RelationDefinition> sources = listSources(catalog, identity.counterId());
+        if (!sources.isEmpty()) {
+            return sources.stream().anyMatch(checker::canInsert)
+                    ? identity.withRequiresSourceGrant(sources.stream().noneMatch(checker::ownsRelation))
+                    : forkGenerator(identity, tableId);
+        }
+        List<RelationDefinition> tables = listTables(catalog, other -> other.counterId() == identity.counterId());
+        return (tables.isEmpty() && !isClone) || tables.stream().anyMatch(checker::canInsert)
+                ? identity
+                : forkGenerator(identity, tableId);
+    }
+
+    /** Returns the permanent tables whose INSERT privilege includes the use of the counter. */
+    static List<RelationDefinition> listSources(SchemaCatalog catalog, long counterId) {
+        return listTables(catalog, identity -> identity.counterId() == counterId && !identity.requiresSourceGrant())
+                .stream()
+                .filter(table -> !SystemCatalog.isTemporarySchema(table.schemaName()))
+                .toList();
+    }
+
+    private static List<RelationDefinition> listTables(SchemaCatalog catalog, Predicate<Identity> identityFilter) {
         return catalog.getRelations().stream()
                 .filter(relation -> relation instanceof TableDefinition table
-                        && table.identities().stream().anyMatch(identity -> identity.counterId() == counterId))
+                        && table.identities().stream().anyMatch(identityFilter))
                 .toList();
     }
 
@@ -47,6 +65,7 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                 counterId,
                 identity.start(),
                 LongMath.saturatedAdd(identity.restart(), reservedRange),
-                identity.increment());
+                identity.increment(),
+                false);
     }
 }

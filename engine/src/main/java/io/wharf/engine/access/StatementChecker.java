@@ -1,7 +1,6 @@
 package io.wharf.engine.access;
 
 import io.wharf.catalog.AccessPolicy;
-import io.wharf.catalog.Role;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -17,8 +16,8 @@ import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
-import io.wharf.sql.system.SystemCatalog;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Derives the privileges that a bound statement needs, and requires them of one principal. */
@@ -47,6 +46,10 @@ final class StatementChecker {
     }
 
     void checkStatement(BoundStatement statement) {
+        if (principal.isSuperuser()) {
+            checkViewOwners(statement);
+            return;
+        }
         Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(statement.command());
         Write write = CommandQueries.findWrite(statement.command());
         if (schemaChange != null) {
@@ -103,6 +106,35 @@ final class StatementChecker {
                         && principal.hasPrivilege(objects.getRelation(table), Privilege.INSERT));
     }
 
+    boolean ownsRelation(RelationDefinition relation) {
+        return principal.isOwner(objects.getRelation(relation));
+    }
+
+    private boolean canOwnerInsert(RelationDefinition copy, RelationDefinition source) {
+        return findOwnerId(copy)
+                .flatMap(this::findPrincipal)
+                .filter(owner -> new StatementChecker(owner, session, objects).canInsert(source))
+                .isPresent();
+    }
+
+    /** A relation that a superuser created in one of the first releases has no owner. */
+    private Optional<String> findOwnerId(RelationDefinition relation) {
+        return Optional.ofNullable(
+                isOwnedBySession(relation)
+                        ? principal.getRoleId()
+                        : objects.getRelation(relation)
+                                .getAccessList(principal.getPolicy())
+                                .owner());
+    }
+
+    private Optional<Principal> findPrincipal(String roleId) {
+        AccessPolicy policy = principal.getPolicy();
+        return policy.roles().values().stream()
+                .filter(role -> role.id().equals(roleId))
+                .findAny()
+                .map(role -> new Principal(policy, role.name()));
+    }
+
     void requireSchemaUsage(RelationDefinition relation) {
         requireSchemaPrivilege(principal, objects.getDefinition(relation).schemaName(), Privilege.USAGE);
     }
@@ -143,19 +175,18 @@ final class StatementChecker {
             requireRelationPrivilege(principal, write.table(), Privilege.SELECT);
             checkDroppedColumns(write.table(), statement);
         }
-        if (isOwnedBySession(write.table())) {
-            checkSharedGenerators(write);
-        }
+        checkSharedGenerators(write);
     }
 
-    /** A temporary table may advance the generator of permanent tables only while the user may insert into one of them. */
+    /** A temporary copy, or that of a grantee, may advance its source's generator only while the user or the copy's owner may insert there. */
     private void checkSharedGenerators(Write write) {
         for (Identity identity : write.table().identities()) {
-            List<RelationDefinition> sources = SharedGenerators.listTables(catalog, identity.counterId()).stream()
-                    .filter(table -> !SystemCatalog.isTemporarySchema(table.schemaName()))
-                    .toList();
+            if (!identity.requiresSourceGrant() && !isOwnedBySession(write.table())) {
+                continue;
+            }
+            List<RelationDefinition> sources = SharedGenerators.listSources(catalog, identity.counterId());
             if (!sources.isEmpty()
-                    && sources.stream().noneMatch(this::canInsert)
+                    && sources.stream().noneMatch(source -> canInsert(source) || canOwnerInsert(write.table(), source))
                     && CommandQueries.callsFunction(write, Set.of(identity.formatFunctionName()))) {
                 throw Principal.createDenial("permission denied for the generator that table %s shares with table %s"
                         .formatted(write.table().name(), sources.getFirst().name()));
@@ -181,24 +212,26 @@ final class StatementChecker {
         if (!(relation instanceof ViewDefinition view)) {
             return;
         }
-        AccessPolicy policy = principal.getPolicy();
-
-        String ownerId = isOwnedBySession(view)
-                ? principal.getRoleId()
-                : objects.getRelation(view).getAccessList(policy).owner();
-        if (ownerId != null) {
-            String ownerName = policy.roles().values().stream()
-                    .filter(role -> role.id().equals(ownerId))
-                    .map(Role::name)
-                    .findAny()
-                    .orElseThrow(() ->
-                            Principal.createDenial("the owner of view %s has been dropped".formatted(view.name())));
-            Principal owner = new Principal(policy, ownerName);
-            statement
-                    .viewSourceIds()
-                    .get(view.id())
-                    .forEach(id -> checkRead(owner, getRelation(catalog, id), statement));
+        Optional<String> ownerId = findOwnerId(view);
+        Principal owner = ownerId.flatMap(this::findPrincipal).orElse(null);
+        if (owner == null) {
+            if (ownerId.isPresent() && !principal.isSuperuser()) {
+                throw Principal.createDenial("the owner of view %s has been dropped".formatted(view.name()));
+            }
+            return;
         }
+        for (long id : statement.viewSourceIds().get(view.id())) {
+            RelationDefinition source = getRelation(catalog, id);
+            // A dropped relation has no grants, and a superuser may still read it.
+            if (!principal.isSuperuser() || !objects.isDroppedConcurrently(source)) {
+                checkRead(owner, source, statement);
+            }
+        }
+    }
+
+    /** Requires the privileges of the owners of the views that {@code statement} reads. No other check applies to a superuser. */
+    private void checkViewOwners(BoundStatement statement) {
+        statement.scannedRelations().forEach(relation -> checkRead(principal, relation, statement));
     }
 
     private void checkChange(SchemaChange change, String commandTag) {

@@ -32,7 +32,7 @@ final class Identities {
         }
         return restartIdentity(
                 column,
-                new Identity(column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment()),
+                new Identity(column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment(), false),
                 clause.start());
     }
 
@@ -40,7 +40,13 @@ final class Identities {
     static Identity restartIdentity(ColumnDefinition column, Identity identity, long value) {
         checkRange(column, value);
         return new Identity(
-                column.id(), identity.kind(), GeneratedIds.generateId(), identity.start(), value, identity.increment());
+                column.id(),
+                identity.kind(),
+                GeneratedIds.generateId(),
+                identity.start(),
+                value,
+                identity.increment(),
+                false);
     }
 
     /** Throws 22023 unless a generator of {@code column} can start at {@code value}. */

@@ -164,7 +164,8 @@ final class TableBuilder {
                 source.counterId(),
                 source.start(),
                 source.restart(),
-                source.increment()));
+                source.increment(),
+                source.requiresSourceGrant()));
     }
 
     /** Restarts at {@code value}, or at the start value if it is null. */

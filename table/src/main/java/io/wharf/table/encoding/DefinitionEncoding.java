@@ -128,7 +128,8 @@ public final class DefinitionEncoding {
                         .setCounterId(identity.counterId())
                         .setStart(identity.start())
                         .setRestart(identity.restart())
-                        .setIncrement(identity.increment()));
+                        .setIncrement(identity.increment())
+                        .setRequiresSourceGrant(identity.requiresSourceGrant()));
     }
 
     private static void encodeIndex(IndexDefinition index, RelationRecord.Index.Builder builder) {
@@ -171,7 +172,8 @@ public final class DefinitionEncoding {
                 identity.getCounterId(),
                 identity.getStart(),
                 identity.getRestart(),
-                identity.getIncrement());
+                identity.getIncrement(),
+                identity.getRequiresSourceGrant());
     }
 
     private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {
