@@ -41,6 +41,9 @@ import java.util.function.Supplier;
 
 /** The SQL service of one compute node. It does not own the services that it is given. */
 public final class Engine implements SqlService, AutoCloseable {
+    /** The collector waits for an unfinished change of a retention, so a node without sessions reads the policy too. */
+    private static final int HEARTBEATS_PER_POLICY_REFRESH = 60;
+
     private final ScheduledThreadPoolExecutor timer;
     private final NodeServices services;
     private final AccessMigration accessMigration;
@@ -82,6 +85,13 @@ public final class Engine implements SqlService, AutoCloseable {
                 1,
                 1,
                 TimeUnit.SECONDS);
+        long refreshMillis = HEARTBEATS_PER_POLICY_REFRESH
+                * commitService.getEnvironment().options().heartbeatInterval().toMillis();
+        var _ = timer.scheduleWithFixedDelay(
+                FatalErrors.guardTask(services.policies()::requestRefresh),
+                refreshMillis,
+                refreshMillis,
+                TimeUnit.MILLISECONDS);
     }
 
     @Override

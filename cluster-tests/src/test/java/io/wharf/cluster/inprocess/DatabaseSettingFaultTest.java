@@ -103,6 +103,29 @@ class DatabaseSettingFaultTest extends InProcessCluster {
     }
 
     @Test
+    void idleNodeAppliesMissingSetting() {
+        executeString(otherNode, "");
+        node.store.injectAlways(FaultyStore.Operation.WRITE, firstRootKey, FaultyStore.LOSE_REQUEST);
+        assertOutcomeUnknown(SET_RETENTIONS);
+        waitUntilAsserted(() -> assertThat(readRetentionDays()).containsExactly(1L, 1L));
+    }
+
+    @Test
+    void idleNodeAbortsUndecidedRetentionSoThatCollectionResumes() {
+        executeString(otherNode, "");
+        node.store.injectAlways(FaultyStore.Operation.WRITE, POLICY_KEY, FaultyStore.LOSE_RESPONSE);
+        assertFailsWith(SqlState.CANNOT_CONNECT_NOW, () -> executeString(node, SET_RETENTIONS + "; CREATE SCHEMA s"));
+        assertThat(catalog.readAccessPolicy().pendingPolicy()).isNotNull();
+
+        waitUntil(() -> {
+            otherNode.advanceClock(Duration.ofSeconds(10));
+            return catalog.readAccessPolicy().pendingPolicy() == null;
+        });
+        assertThat(readRetentionDays()).containsExactly(0L, 0L);
+        trimLog(otherNode, tables.getLast(), tables.getLast().putCounter(1, 1));
+    }
+
+    @Test
     void unwritableRootBlocksNoOtherChange() {
         node.store.injectAlways(FaultyStore.Operation.WRITE, firstRootKey, FaultyStore.LOSE_REQUEST);
         assertOutcomeUnknown(SET_RETENTIONS);

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copy of the cluster's {@link AccessPolicy}. It is read on demand, so an idle node sends no request, and a
+ * A node's copy of the cluster's {@link AccessPolicy}. It is read on demand, and a
  * busy node refreshes it in the background before it expires. Thread-safe.
  */
 public final class PolicyCache implements PolicyStore {
@@ -44,10 +44,17 @@ public final class PolicyCache implements PolicyStore {
         if (ageNanos >= MAX_AGE_NANOS) {
             return readPolicySince(nowNanos - BACKGROUND_REFRESH_AGE_NANOS);
         }
-        if (ageNanos >= BACKGROUND_REFRESH_AGE_NANOS && !refreshing.get() && refreshing.compareAndSet(false, true)) {
-            Thread.startVirtualThread(this::refreshInBackground);
+        if (ageNanos >= BACKGROUND_REFRESH_AGE_NANOS) {
+            requestRefresh();
         }
         return current.policy();
+    }
+
+    /** Starts a read, which also finishes the changes that a failed node has left pending or unapplied. It does not block. */
+    public void requestRefresh() {
+        if (!refreshing.get() && refreshing.compareAndSet(false, true)) {
+            Thread.startVirtualThread(this::refreshInBackground);
+        }
     }
 
     /** Concurrent callers share one request. */

@@ -152,11 +152,12 @@ public final class PolicyCommitter {
     /** Finishes a decided policy, or aborts one that this node has seen undecided for {@code timeout}. */
     private void resolvePending(PendingPolicy pending, Outcome outcome, Duration timeout) {
         Observation observation = undecidedPolicy;
+        long nowNanos = commitService.getEnvironment().ticker().read();
         if (outcome != Outcome.UNDECIDED) {
             finishPolicy(pending, outcome == Outcome.COMMITTED);
         } else if (observation == null || !observation.pendingId.equals(pending.id())) {
-            undecidedPolicy = new Observation(pending.id(), System.nanoTime());
-        } else if (System.nanoTime() - observation.firstSeenNanos >= timeout.toNanos()) {
+            undecidedPolicy = new Observation(pending.id(), nowNanos);
+        } else if (nowNanos - observation.firstSeenNanos >= timeout.toNanos()) {
             findDatabase(pending).ifPresent(database -> abortPolicy(pending, database));
         }
     }
