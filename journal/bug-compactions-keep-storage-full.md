@@ -8,10 +8,14 @@
 
 **Fix.** After each refusal by full storage, a table's compaction waits four times as long: from 1 s up to 17 minutes. A successful one resets the pause. Flushes are retried as before.
 
-**Rejected.** Deleting a partial upload at its first refusal. A full node that fetches a missing blob would then download its beginning without end.
+A rewrite that gets 53100 while it writes its files deletes the complete ones. Their keys have been in no announcement or commit. The files of a submitted commit are left to the collector, whatever its outcome.
+A storage node deletes a client's partial upload half a second after its last write, once it has refused a chunk of it. With 10 MB free, storage stayed below its reserve for the remaining 42 s of a run before, and for about 1 s at each attempt afterwards.
 
-**Limit.** Each attempt still fills storage until its uploads are deleted, and each table has its own attempts. In one of two runs with the fix, an attempt kept it full for over 2 minutes instead of one. The cause is not known. One suspect is a blob that only one node sealed, which stays until the next scrubbing pass.
+**Rejected.** Deleting every partial upload at its first refusal. A full node that fetches a missing blob would then download its beginning without end.
+
+**Limit.** Bulk writes can still get 53100 during those seconds. A replica that refused no chunk keeps its partial upload for a minute, and a blob that only it sealed until the next scrubbing pass. That matters only while another node is down or full.
 
 **Cost.** After space is freed, a table's compaction can wait for up to 17 minutes.
 
-**Test.** `MaintenanceServiceTest.delaysCompactionLongerAfterEachRefusalOfFullStorage`. `CompactionSpaceTest.acceptsABulkWriteAfterACompactionThatDidNotFit` shows the limit, and is expected to fail. Its in-memory store has a capacity and no partial uploads, so it shows only the space that the attempt's complete files keep.
+**Tests.** `MaintenanceServiceTest.delaysCompactionLongerAfterEachRefusalOfFullStorage`, `FileBlobStoreTest`, `ReplicaQueriesTest`, and `CompactionSpaceTest.acceptsABulkWriteAfterACompactionThatDidNotFit`.
+The last one used to write at the instant of the first refusal. It now waits until exactly the committed bytes remain.

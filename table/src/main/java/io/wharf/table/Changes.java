@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.ObjectReference;
@@ -13,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +31,7 @@ public final class Changes {
 
     /**
      * Writes the live rows of {@code segments} to new files, and returns the commit that replaces them. It conflicts only
-     * if the table is altered, truncated or dropped, or another rewrite takes one of the segments.
+     * if the table is altered, truncated or dropped, or another rewrite takes one of the segments. After 53100, it deletes its files.
      *
      * @param segments segments of the table in {@code state}, consecutive within each {@link RowIdSpace};
      *     those in memory must be sealed
@@ -40,7 +43,7 @@ public final class Changes {
     /** Returns a task that does what {@link #rewriteSegments} does, without a reference to {@code state}. */
     public static Supplier<TransactionChanges> prepareRewrite(
             DatabaseState state, long tableId, List<Segment> segments) {
-        List<Supplier<Rewrite>> rewrites = segments.stream()
+        List<Function<RewriteUploads, Rewrite>> rewrites = segments.stream()
                 .collect(Collectors.groupingBy(RowIdSpace::findSpace, TreeMap::new, Collectors.toList()))
                 .values()
                 .stream()
@@ -50,9 +53,23 @@ public final class Changes {
         changes.addPreconditionsBuilder()
                 .setRelationId(tableId)
                 .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
-        return () -> changes.clone()
-                .addAllRewrites(rewrites.stream().map(Supplier::get).toList())
-                .build();
+        TableStorage storage = state.getUploadScope().storage();
+        return () -> {
+            RewriteUploads uploads = new RewriteUploads(storage);
+            try {
+                return changes.clone()
+                        .addAllRewrites(rewrites.stream()
+                                .map(rewrite -> rewrite.apply(uploads))
+                                .toList())
+                        .build();
+            } catch (WharfException failure) {
+                // No commit can refer to these uploads, since their keys have not left this task.
+                if (failure.getSqlState() == SqlState.DISK_FULL) {
+                    uploads.discardUploads();
+                }
+                throw failure;
+            }
+        };
     }
 
     /** Returns the objects that {@code changes} refer to. No state refers to a delete file: only replay needs it. */

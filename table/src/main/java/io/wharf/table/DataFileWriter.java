@@ -16,6 +16,7 @@ import io.wharf.table.parquet.EncodedRowGroup;
 import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
+import io.wharf.table.proto.ObjectReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,18 +36,32 @@ final class DataFileWriter implements AutoCloseable {
     private final TableStorage storage;
     private final TableDefinition table;
     private final Consumer<DataFileDescriptor> fullFileListener;
+    private final Consumer<String> uploadedKeyListener;
     private final List<CompletableFuture<DataFileDescriptor>> files = new ArrayList<>();
     private List<RowBatch> bufferedBatches = new ArrayList<>();
     private int bufferedRowCount;
     private long bufferedBytes;
     private volatile boolean closed;
 
-    DataFileWriter(UploadScope scope, TableDefinition table) {
-        this(scope, table, _ -> {});
+    DataFileWriter(UploadScope scope, TableDefinition table, RewriteUploads uploads) {
+        this(scope, table, _ -> {}, uploads::recordUpload);
     }
 
     /** {@code fullFileListener} receives each file that ended because it was full, once it is uploaded. */
     DataFileWriter(UploadScope scope, TableDefinition table, Consumer<DataFileDescriptor> fullFileListener) {
+        this(scope, table, fullFileListener, _ -> {});
+    }
+
+    DataFileWriter(UploadScope scope, TableDefinition table) {
+        this(scope, table, _ -> {});
+    }
+
+    private DataFileWriter(
+            UploadScope scope,
+            TableDefinition table,
+            Consumer<DataFileDescriptor> fullFileListener,
+            Consumer<String> uploadedKeyListener) {
+        this.uploadedKeyListener = uploadedKeyListener;
         this.fullFileListener = fullFileListener;
         this.scope = scope;
         this.storage = scope.storage();
@@ -158,8 +173,7 @@ final class DataFileWriter implements AutoCloseable {
                     List<EncodedRowGroup> rowGroups =
                             encodings.stream().map(CompletableFuture::join).toList();
                     return DataFileDescriptor.newBuilder()
-                            .setObject(storage.createObject(
-                                    scope.createDataKey("parquet"), output -> writer.writeFile(output, rowGroups)))
+                            .setObject(uploadObject("parquet", output -> writer.writeFile(output, rowGroups)))
                             .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
                             .setRowCount(batches.stream()
                                     .mapToInt(RowBatch::rowCount)
@@ -174,6 +188,12 @@ final class DataFileWriter implements AutoCloseable {
                                             .toList(),
                                     writer::findShortDecimalType));
                 }));
+    }
+
+    private ObjectReference uploadObject(String extension, TableStorage.ContentWriter writer) {
+        ObjectReference object = storage.createObject(scope.createDataKey(extension), writer);
+        uploadedKeyListener.accept(object.getKey());
+        return object;
     }
 
     private Map<Integer, Integer> measureLargeValues(List<RowBatch> batches) {
@@ -202,7 +222,7 @@ final class DataFileWriter implements AutoCloseable {
         KeyBatch keys = KeyBatch.encodeKeys(ColumnLists.concatenateKeys(table, batches));
         KeyRange range = keys.computeRange();
         return Optional.of(KeyIndexDescriptor.newBuilder()
-                .setObject(storage.createObject(scope.createDataKey("keys"), output -> {
+                .setObject(uploadObject("keys", output -> {
                     output.write(KeyIndexEncoder.encodeIndex(keys));
                     return 0;
                 }))

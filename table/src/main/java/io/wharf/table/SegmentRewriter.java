@@ -11,27 +11,28 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Flush and compaction: copies the live rows of consecutive segments, in order and with their ids, to new files. */
 final class SegmentRewriter {
     private SegmentRewriter() {}
 
     /** Returns the task that writes the files. It references neither {@code state} nor the unflushed rows that it does not read. */
-    static Supplier<Rewrite> prepareRewrite(DatabaseState state, long tableId, List<Segment> segments) {
+    static Function<RewriteUploads, Rewrite> prepareRewrite(DatabaseState state, long tableId, List<Segment> segments) {
         UploadScope scope = state.getUploadScope();
         TableDefinition table = state.getTableState(tableId).getDefinition();
         List<TableSegment> inputs = resolveInputs(state.getTableState(tableId), segments);
-        return () -> rewriteSegments(scope, table, inputs);
+        return uploads -> rewriteSegments(scope, table, inputs, uploads);
     }
 
-    private static Rewrite rewriteSegments(UploadScope scope, TableDefinition table, List<TableSegment> inputs) {
+    private static Rewrite rewriteSegments(
+            UploadScope scope, TableDefinition table, List<TableSegment> inputs, RewriteUploads uploads) {
         Rewrite.Builder rewrite = Rewrite.newBuilder().setTableId(table.id());
         RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
         // No later rewrite is likely to read the inputs, or the outputs that are nearly full.
         List<ObjectReference> finishedObjects = new ArrayList<>();
         TableStorage storage = scope.storage();
-        try (DataFileWriter writer = new DataFileWriter(scope, table)) {
+        try (DataFileWriter writer = new DataFileWriter(scope, table, uploads)) {
             for (TableSegment input : inputs) {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);

@@ -41,10 +41,14 @@ final class FileBlobStore implements BlobStore {
     private static final int HEADER_BYTES = 4096;
     private static final long UPLOAD_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** Long enough for the chunks in flight to arrive, which would otherwise start the upload again. */
+    private static final long REFUSED_UPLOAD_IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final class Upload {
         final Path file;
         final BitSet receivedChunks = new BitSet();
         volatile long lastWriteNanos = System.nanoTime();
+        volatile long idleTimeoutNanos = UPLOAD_IDLE_TIMEOUT_NANOS;
 
         Upload(Path file) {
             this.file = file;
@@ -142,6 +146,14 @@ final class FileBlobStore implements BlobStore {
         }
     }
 
+    @Override
+    public void expireUpload(ByteString blobId) {
+        Upload upload = uploads.get(blobId);
+        if (upload != null) {
+            upload.idleTimeoutNanos = REFUSED_UPLOAD_IDLE_TIMEOUT_NANOS;
+        }
+    }
+
     private void abandonUpload(ByteString blobId, Upload upload) {
         synchronized (upload) {
             uploads.remove(blobId, upload);
@@ -200,7 +212,7 @@ final class FileBlobStore implements BlobStore {
     /** Deletes the files of removed blobs and of uploads that have stopped. */
     void reclaimSpace() throws IOException {
         uploads.forEach((blobId, upload) -> {
-            if (System.nanoTime() - upload.lastWriteNanos > UPLOAD_IDLE_TIMEOUT_NANOS) {
+            if (System.nanoTime() - upload.lastWriteNanos > upload.idleTimeoutNanos) {
                 abandonUpload(blobId, upload);
             }
         });

@@ -17,6 +17,9 @@ public interface BlobStore {
     /** Stores a chunk, and returns true if all chunks have arrived, in any order, and the blob is durable. */
     boolean writeChunk(BlobBlocks chunk);
 
+    /** Lets the chunks of an unsealed blob be dropped sooner than those of an idle upload, because its writer was refused. */
+    default void expireUpload(ByteString blobId) {}
+
     /** Returns the verified, encoded data of the blocks, or null if it is absent or corrupt. */
     @Nullable
     ByteString readBlocks(BlobBlocks blocks);

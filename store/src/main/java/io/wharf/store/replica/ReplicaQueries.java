@@ -56,9 +56,14 @@ final class ReplicaQueries {
                 if (!BlobFormat.verifyBlocks(request.getWriteBlocks())) {
                     yield createReply(Code.CONDITION_FAILED);
                 }
-                yield blobs.hasSpace(request.getWriteBlocks().getKey())
-                        ? reply.setBlobSealed(blobs.writeChunk(request.getWriteBlocks()))
-                        : createReply(Code.NO_SPACE);
+                if (blobs.hasSpace(request.getWriteBlocks().getKey())) {
+                    yield reply.setBlobSealed(blobs.writeChunk(request.getWriteBlocks()));
+                }
+                // A replica that fetches a missing blob would download the dropped chunks again at once.
+                if (!request.getBulkGroup().equals(Peer.BULK_GROUP)) {
+                    blobs.expireUpload(request.getWriteBlocks().getBlobId());
+                }
+                yield createReply(Code.NO_SPACE);
             }
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a query");
         };
