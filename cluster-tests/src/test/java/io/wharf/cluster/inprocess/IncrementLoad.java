@@ -2,6 +2,7 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.cluster.harness.Refusals;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
@@ -18,11 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 final class IncrementLoad {
     static final int COUNTER_COUNT = 3;
 
-    private static final Set<SqlState> NOT_APPLIED = Set.of(
-            SqlState.CANNOT_CONNECT_NOW,
-            SqlState.INSUFFICIENT_RESOURCES,
-            SqlState.SERIALIZATION_FAILURE,
-            SqlState.SNAPSHOT_TOO_OLD);
+    private static final Set<SqlState> NOT_APPLIED =
+            Set.of(SqlState.CANNOT_CONNECT_NOW, SqlState.SERIALIZATION_FAILURE, SqlState.SNAPSHOT_TOO_OLD);
 
     private final Map<Long, Long> acknowledgedCounts = new ConcurrentHashMap<>();
     private final Map<Long, Long> unknownCounts = new ConcurrentHashMap<>();
@@ -74,7 +72,7 @@ final class IncrementLoad {
             } catch (WharfException e) {
                 if (e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
                     unknownCounts.merge(id, 1L, Long::sum);
-                } else if (!NOT_APPLIED.contains(e.getSqlState())) {
+                } else if (!NOT_APPLIED.contains(e.getSqlState()) && !Refusals.isSaturatedOwner(e)) {
                     throw e;
                 }
                 refusalCount.increment();

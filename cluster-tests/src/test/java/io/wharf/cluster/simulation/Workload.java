@@ -2,6 +2,7 @@ package io.wharf.cluster.simulation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.cluster.harness.Refusals;
 import io.wharf.cluster.inprocess.CounterTable;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.PinnedSnapshot;
@@ -27,7 +28,6 @@ final class Workload {
     private static final Set<SqlState> REFUSALS = Set.of(
             SqlState.SERIALIZATION_FAILURE,
             SqlState.CANNOT_CONNECT_NOW,
-            SqlState.INSUFFICIENT_RESOURCES,
             SqlState.DISK_FULL,
             SqlState.DATABASE_DROPPED,
             SqlState.DUPLICATE_DATABASE,
@@ -62,6 +62,7 @@ final class Workload {
             scheduler.printTrace(e.getSqlState() + " " + e.getMessage());
             SqlState state = e.getSqlState();
             if (REFUSALS.contains(state)
+                    || Refusals.isSaturatedOwner(e)
                     || state == SqlState.STATEMENT_COMPLETION_UNKNOWN
                     || (stopping && state == SqlState.SNAPSHOT_TOO_OLD)) {
                 return false;

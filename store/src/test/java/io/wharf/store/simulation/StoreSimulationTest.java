@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,12 @@ class StoreSimulationTest {
                         .average()
                         .orElseThrow())
                 .isGreaterThan(20);
+    }
+
+    /** The simulation itself checks linearizability, and that the store serves again within 5 s. */
+    @Test
+    void passesTheSeedOfALateResumption() {
+        assertThat(runSeed(4_027_093, PlantedBug.NONE, true).operationCount()).isPositive();
     }
 
     @ParameterizedTest
