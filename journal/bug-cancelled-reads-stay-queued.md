@@ -13,3 +13,4 @@ Reads that have started still finish. In three runs, the node downloaded 75 to 1
 **Cost.** That wait, on a node whose statements time out.
 
 **Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`.
+`TimeBoundKnownIssuesTest.endsAStartedReadWithItsStatement` is expected to fail: other statements may wait for the same read, and [an interrupt is unsafe](bug-timeout-ignores-downloads.md).

@@ -13,4 +13,4 @@ that wait behind long scans would refuse a small connection pool, which the manu
 
 **Cost.** A cold node that is that far behind now sends 53000.
 
-**Test.** `OverloadDetectorTest.refusesLongDelaysDuringAColdStart`.
+**Test.** `OverloadDetectorTest.refusesLongDelaysDuringAColdStart`. `TimeBoundKnownIssuesTest.refusesAHeavyQueryThatWaitsBehindALongScan` shows the remaining wait, and is expected to fail.
