@@ -16,6 +16,11 @@ the work on. A limit of half of the heap left no room for the next attempt to lo
 
 **Cost.** A small follower can cause smaller flushes. That follower now refuses the database from 430 MB, and resumed 10 s after flushes did.
 
-**Still open.** A node loads a database of any size if it takes it over after a failure, or if no other node can flush it. A refusal would stop the database's writes everywhere.
+**Takeovers.** A node still loaded a database of any size if it took it over, or if no other node could flush it. With a heap of 512 MiB and 560 MB of rows, it refused
+the writes of all its databases, and then exited. Both cases now have a limit of 60%. The holder of a declined lease offers it to the other nodes. Each loads the database
+before it takes the lease, so a lease does not circulate among nodes that are all too small. The same node now served its other database, and a larger one accepted writes 2 s after its start.
 
-**Test.** `FollowerHeapTest`, whose test of a takeover is expected to fail.
+The limit counts decoded bytes. Rows that compress well and that nothing reads take less, so a node can decline a database that it could have held.
+The node stays `up`, because a load balancer would otherwise take it from its other databases.
+
+**Tests.** `FollowerHeapTest`, and `SmallHeapTakeoverTest` with the default limits. The earlier test of a takeover at over three times the follower's limit asserted the bug, and now has four thirds of it.

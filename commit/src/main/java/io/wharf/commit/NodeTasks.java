@@ -52,7 +52,8 @@ final class NodeTasks implements AutoCloseable {
                 () -> node.environment()
                         .clock()
                         .sampleStorage(node.environment().store()));
-        // The next two tasks never block, so they share the last thread.
+        // The next three tasks never block, so they share the last thread.
+        scheduleTask("lease offers", interval, leaseTransfers::offerDeclinedLeases);
         scheduleTask("pin publication", interval.multipliedBy(4), node.replicas()::refreshPins);
         scheduleTask("owner checks", interval.dividedBy(5), () -> {
             node.membership().requestRefresh(interval.multipliedBy(2));

@@ -60,6 +60,9 @@ final class PeerHandlers {
         server.registerHandler(
                 PeerMethod.ADOPT_LEASES.getId(), createBlockingHandler(leaseTransfers::adoptLeasesOf, executor));
         server.registerHandler(
+                PeerMethod.ADOPT_DECLINED_LEASE.getId(),
+                createBlockingHandler(leaseTransfers::adoptDeclinedLease, executor));
+        server.registerHandler(
                 PeerMethod.OWNER_REQUEST.getId(),
                 (connection, request) -> owners.handleRequest(Messages.parseMessage(OwnerRequest.parser(), request))
                         .thenApply(OwnerResponse::toByteString));

@@ -190,17 +190,21 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns the value of a metric without labels. */
     public double readMetric(String nodeId, String metricName) throws IOException {
+        return readPage(nodeId, "/metrics")
+                .lines()
+                .filter(line -> line.startsWith(metricName + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(metricName.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public String readPage(String nodeId, String path) throws IOException {
         LocalNode node = readLayout().getNode(nodeId);
-        try (InputStream page = URI.create("http://" + node.host() + ":" + node.httpPort() + "/metrics")
+        try (InputStream page = URI.create("http://" + node.host() + ":" + node.httpPort() + path)
                 .toURL()
                 .openConnection(Proxy.NO_PROXY)
                 .getInputStream()) {
-            return new String(page.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .filter(line -> line.startsWith(metricName + " "))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(metricName.length())))
-                    .findFirst()
-                    .orElseThrow();
+            return new String(page.readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 

@@ -74,6 +74,21 @@ class FailoverTest extends InProcessCluster {
     }
 
     @Test
+    void aSlowOwnerKeepsTheLeasesForWhichItsWatcherLacksTheHeap() {
+        setOptions(createOptions(TIMEOUT, Duration.ofHours(1), TIMEOUT, TIMEOUT));
+        owner = startNode("ingest-0");
+        counters = owner.createCounters(DATABASE);
+        counters.putRange(10, 4000, 1);
+        setHeapLimits(1 << 10, 1 << 10);
+        InProcessNode watcher = startNode("etl-0");
+        delayLargeWrites(owner, new AtomicInteger());
+
+        waitUntil(() -> commitAndReadLease().epoch() > 1 || watcher.service.isOverHeapLimit(counters.database.getId()));
+        commitFor(Duration.ofSeconds(1));
+        assertThat(readLease(DATABASE).epoch()).isEqualTo(1);
+    }
+
+    @Test
     void keepsTheOwnerWhenStorageIsSlowForAllNodes() {
         startNodes(createOptions(TIMEOUT, Duration.ZERO, TIMEOUT, TIMEOUT));
         Lease lease = readLease(DATABASE);

@@ -2,7 +2,7 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.cluster.harness.KnownIssue;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -11,6 +11,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableWriter;
 import io.wharf.table.Workspace;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,8 +103,16 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
-    void refusingFollowerTakesOver() {
+    void refusingFollowerTakesOverWithinTheHigherLimit() {
+        long residentBytes = owner.service
+                .findFollowedState(table.database.getId())
+                .orElseThrow()
+                .getResidentBytes();
+        setHeapLimits(MAX_TAIL_BYTES, residentBytes * 3 / 4);
+        follower = startNode("dev-0");
+        table = new CounterTable(follower.service.openDatabase(DATABASE), follower.tableStorage);
         assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
+        owner.killNode();
         evictNode(owner, follower);
         waitUntilAsserted(() -> assertThat(table.readCounters()).hasSize(40_000));
     }
@@ -128,11 +137,56 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the unflushed bytes on the new owner")
-    void smallNodeBoundsItsRowsAfterTakeover() {
+    void smallNodeDeclinesOnlyTheLargeDatabaseUntilALargerNodeStarts() {
+        owner.createCounters("small");
+        owner.killNode();
         evictNode(owner, follower);
-        waitUntilAsserted(this::readTailBytes);
-        assertThat(readTailBytes()).as("the unflushed bytes on the new owner").isLessThan(3 * MAX_TAIL_BYTES);
+
+        waitUntil(() -> follower.service.countDeclinedDatabases() == 1);
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
+        waitUntilAsserted(() -> follower.openCounters("small").putCounter(1, 1));
+
+        // This node is not of the preferred group, so only an offer moves the lease.
+        InProcessNode largeNode = startLargeNode("science-0");
+        waitUntil(() -> largeNode.ownsDatabase(table));
+        largeNode.openCounters(DATABASE).putCounter(-1, 1);
+        assertThat(readFromStorage(DATABASE)).hasSize(40_001);
+        waitUntil(() -> follower.service.countDeclinedDatabases() == 0);
+    }
+
+    @Test
+    void offersADeclinedLeaseAgainToANodeThatCouldNotLoadIt() {
+        InProcessNode largeNode = startLargeNode("science-0");
+        largeNode.store.injectOnce(
+                FaultyStore.Operation.READ, table.database.getId() + "/root", FaultyStore.LOSE_REQUEST);
+        owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
+        evictNode(owner, follower);
+        owner.killNode();
+        waitUntil(() -> largeNode.ownsDatabase(table));
+    }
+
+    @Test
+    void stoppingOwnerSkipsAWatcherThatRefusesTheDatabase() {
+        // A node of the owner's group is its first watcher.
+        startNode("maintenance-1");
+        startLargeNode("science-0");
+        waitUntil(() -> owner.service.getTopology().nodes().containsKey("science-0"));
+        owner.stopNode();
+        assertThat(readLease(DATABASE).nodeId()).isEqualTo("science-0");
+        assertThat(readLease(DATABASE).epoch()).isEqualTo(2);
+    }
+
+    @Test
+    void lastNodeThatCanFlushBoundsItsRows() {
+        follower.service.setMaintainedDatabases(Set.of(table.database.getId()));
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
+        assertThat(follower.service.countDeclinedDatabases()).isOne();
+    }
+
+    @CanIgnoreReturnValue
+    private InProcessNode startLargeNode(String nodeId) {
+        setHeapLimits(MANUAL_FAILOVER.maxTailBytes(), MANUAL_FAILOVER.maxResidentBytes());
+        return startNode(nodeId);
     }
 
     /** Returns the id of the table. */

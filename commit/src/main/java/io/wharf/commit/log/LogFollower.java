@@ -23,7 +23,7 @@ public final class LogFollower {
     private static final Duration LOCAL_OWNER_TIMEOUT = Duration.ofMillis(500);
     private static final Duration REFUSAL_RETRY_INTERVAL = Duration.ofSeconds(2);
 
-    private record Refusal(WharfException error, long atNanos) {}
+    private record Refusal(WharfException error, long atNanos, long maxBytes) {}
 
     private final ManifestLog log;
     private final StateLimit limit;
@@ -86,7 +86,8 @@ public final class LogFollower {
 
     /** Returns whether the limit keeps the head from advancing. */
     public boolean isOverLimit() {
-        return refusal != null && limit.isEnforced();
+        Refusal last = refusal;
+        return last != null && limit.getMaxBytes() <= last.maxBytes;
     }
 
     public boolean hasAdvancedWithin(Duration duration) {
@@ -149,10 +150,11 @@ public final class LogFollower {
     }
 
     private void checkGrowth(long oldBytes, long newBytes) {
+        long maxBytes = limit.getMaxBytes();
         try {
             limit.checkGrowth(oldBytes, newBytes);
         } catch (WharfException e) {
-            refusal = new Refusal(e, System.nanoTime());
+            refusal = new Refusal(e, System.nanoTime(), maxBytes);
             throw e;
         }
     }
@@ -160,7 +162,9 @@ public final class LogFollower {
     /** Spares storage the downloads of a state that has just exceeded the limit. */
     private void repeatRecentRefusal() {
         Refusal last = refusal;
-        if (last != null && System.nanoTime() - last.atNanos < REFUSAL_RETRY_INTERVAL.toNanos() && limit.isEnforced()) {
+        if (last != null
+                && System.nanoTime() - last.atNanos < REFUSAL_RETRY_INTERVAL.toNanos()
+                && limit.getMaxBytes() <= last.maxBytes) {
             throw last.error;
         }
     }

@@ -4,15 +4,16 @@ package io.wharf.commit.log;
 public interface StateLimit {
     StateLimit NONE = new StateLimit() {
         @Override
-        public boolean isEnforced() {
-            return false;
+        public long getMaxBytes() {
+            return Long.MAX_VALUE;
         }
 
         @Override
         public void checkGrowth(long oldBytes, long newBytes) {}
     };
 
-    boolean isEnforced();
+    /** Returns the current limit. A refusal under a lower one is obsolete. */
+    long getMaxBytes();
 
     /** Throws 53000 if the state may not grow from {@code oldBytes} to {@code newBytes}. */
     void checkGrowth(long oldBytes, long newBytes);

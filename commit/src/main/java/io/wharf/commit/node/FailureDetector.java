@@ -12,6 +12,8 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.proto.PingResponse;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -233,6 +235,12 @@ public final class FailureDetector {
                 : List.copyOf(pingedNodes);
     }
 
+    private static boolean hasExceededHeapLimit(CompletableFuture<?> preload) {
+        return preload.isCompletedExceptionally()
+                && preload.exceptionNow() instanceof WharfException failure
+                && failure.getSqlState() == SqlState.INSUFFICIENT_RESOURCES;
+    }
+
     private Watch getWatch(NodeRecord node) {
         return Objects.requireNonNull(watches.get(node));
     }
@@ -313,7 +321,7 @@ public final class FailureDetector {
             if (watch.preload == null) {
                 watch.preload = CompletableFuture.runAsync(() -> databasePreloader.accept(node), executor);
             }
-            if (watch.preload.isDone()) {
+            if (watch.preload.isDone() && !hasExceededHeapLimit(watch.preload)) {
                 return Optional.of(Failure.SLOW_WRITES);
             }
         } else if (watch.preload != null && watch.preload.isDone()) {

@@ -21,6 +21,8 @@ public enum PeerMethod {
     RESOLVE_TRANSACTION(23, TrafficClass.CONTROL),
     /** Succeeds if the node can ping the caller, whose id is the payload. */
     PING_CALLER(24, TrafficClass.CONTROL),
+    /** Asks a node to take a lease whose holder lacks the heap for it. The payload is {@code <epoch>@<database id>}. */
+    ADOPT_DECLINED_LEASE(25, TrafficClass.CONTROL),
     /** Asks a node for its recent statement latency and its running statements. */
     REPORT_ACTIVITY(30, TrafficClass.CONTROL),
     /** Asks a node to cancel the statement of one of its sessions, or to end the session. */

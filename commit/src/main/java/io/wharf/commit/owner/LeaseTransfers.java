@@ -37,6 +37,7 @@ public final class LeaseTransfers {
     private final Owners owners;
     private final NodeChooser nodeChooser;
     private final LeaseBalancer balancer;
+    private final LeaseOffers offers;
     private final CommitEnvironment environment;
     private volatile boolean leaving;
 
@@ -44,6 +45,7 @@ public final class LeaseTransfers {
             Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
         this.nodeChooser = NodeChooser.createForGroup(membership.getNode().getGroupName());
         this.balancer = new LeaseBalancer(environment, nodeChooser);
+        this.offers = new LeaseOffers(membership, peers, replicas, environment);
         this.environment = environment;
         this.membership = membership;
         this.peers = peers;
@@ -96,6 +98,18 @@ public final class LeaseTransfers {
         owners.awaitTakeover(databaseId, TAKEOVER_TIMEOUT);
     }
 
+    /** Asks other nodes to take the leases for which this node lacks the heap. It does not block. */
+    public void offerDeclinedLeases() {
+        offers.offerDeclinedLeases();
+    }
+
+    /** Serves {@link PeerMethod#ADOPT_DECLINED_LEASE}. Throws 53000 if the database does not fit in this node's heap either. */
+    public void adoptDeclinedLease(String leaseId) {
+        membership.refreshTopology(Duration.ZERO).getLiveDatabases().stream()
+                .filter(database -> LeaseOffers.formatLeaseId(database).equals(leaseId))
+                .forEach(database -> replicas.runAdoption(database.id(), () -> takeLeases(List.of(database))));
+    }
+
     /** Takes the databases of {@code nodeId}, which is about to stop. */
     public void adoptLeasesOf(String nodeId) {
         takeLeases(membership.refreshTopology(Duration.ZERO).getLiveDatabases().stream()
@@ -110,19 +124,26 @@ public final class LeaseTransfers {
                 .forEach(database -> replicas.openReplica(database.id()).confirmHead());
     }
 
-    /** Stops taking leases, and waits a bounded time while the first watcher takes this node's. Some may remain. */
+    /** Stops taking leases, and waits a bounded time while its watchers, by rank, take those that they can load. Some may remain. */
     public void handOverLeases() {
         leaving = true;
         NodeRecord self = membership.getNode();
-        List<NodeRecord> watchers = membership.getTopology().getWatchers(self);
-        if (!watchers.isEmpty() && !owners.getOwnedVersions().isEmpty() && peers.awaitResponse(watchers.getFirst())) {
-            peers.callPeer(
-                            watchers.getFirst(),
-                            PeerMethod.ADOPT_LEASES,
-                            ByteString.copyFromUtf8(self.getNodeId()),
-                            HANDOVER_TIMEOUT)
-                    .exceptionally(failure -> ByteString.EMPTY)
-                    .join();
+        long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        for (NodeRecord watcher : membership.getTopology().getWatchers(self)) {
+            Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            if (owners.getOwnedVersions().isEmpty() || !timeout.isPositive()) {
+                return;
+            }
+            if (peers.awaitResponse(watcher)
+                    && peers.callPeer(
+                                    watcher,
+                                    PeerMethod.ADOPT_LEASES,
+                                    ByteString.copyFromUtf8(self.getNodeId()),
+                                    timeout)
+                            .handle((_, failure) -> failure == null)
+                            .join()) {
+                return;
+            }
         }
     }
 

@@ -43,6 +43,7 @@ final class Owner {
     private final Set<Runnable> tailPressureListeners = ConcurrentHashMap.newKeySet();
     private volatile @Nullable CommitLoop loop;
     private volatile boolean stopped;
+    private volatile boolean overHeapLimit;
 
     /** Since when the takeover has been writing its fence or failing to reach storage. */
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
@@ -115,7 +116,7 @@ final class Owner {
                         > environment.options().getStallTimeout().toNanos();
     }
 
-    /** Replays the log and fences it, retrying until that succeeds, a later epoch appears, or the owner is stopped. */
+    /** Replays the log and fences it, retrying until that succeeds, a later epoch appears, the state exceeds the heap limit, or the owner is stopped. */
     void takeOver() {
         try {
             while (!stopped && !tryTakeOver()) {
@@ -125,6 +126,11 @@ final class Owner {
             blockedSinceNanos = OptionalLong.empty();
             takeoverEnded.countDown();
         }
+    }
+
+    /** Returns whether the takeover has ended without a commit loop, because the state does not fit in the heap. */
+    boolean isOverHeapLimit() {
+        return overHeapLimit;
     }
 
     /** Returns whether the owner accepts writes, after waiting at most {@code timeout} for its takeover. */
@@ -179,7 +185,8 @@ final class Owner {
                 // A damaged log would fail on any node, and must not cost this one its other leases.
                 blockedSinceNanos = OptionalLong.empty();
             }
-            return false;
+            overHeapLimit = replica.getFollower().isOverLimit();
+            return overHeapLimit;
         }
     }
 

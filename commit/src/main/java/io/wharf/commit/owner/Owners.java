@@ -40,7 +40,7 @@ public final class Owners {
     private final NodeTailLimit nodeTailLimit;
     private final LongAdder commitRequestBytes = new LongAdder();
 
-    /** An owner stays here until its lease changes, so that no epoch ever has two. */
+    /** An owner stays here until its lease changes or is declined, so that no epoch ever has two. */
     private final Map<String, Owner> owners = new ConcurrentHashMap<>();
 
     private boolean stopped;
@@ -73,7 +73,9 @@ public final class Owners {
             }
         });
         for (DatabaseRecord database : topology.getLiveDatabases()) {
-            if (database.lease().isHeldBy(membership.getNode()) && !owners.containsKey(database.id())) {
+            if (database.lease().isHeldBy(membership.getNode())
+                    && !owners.containsKey(database.id())
+                    && !replicas.isDeclined(database)) {
                 Owner owner = new Owner(
                         database.lease(),
                         replicas.openReplica(database.id()),
@@ -82,8 +84,20 @@ public final class Owners {
                         environment,
                         executor);
                 owners.put(database.id(), owner);
-                executor.execute(owner::takeOver);
+                executor.execute(() -> {
+                    owner.takeOver();
+                    if (owner.isOverHeapLimit()) {
+                        declineLease(database.id(), owner);
+                    }
+                });
             }
+        }
+    }
+
+    private synchronized void declineLease(String databaseId, Owner owner) {
+        if (owners.remove(databaseId, owner)) {
+            owner.stopOwner();
+            replicas.declineLease(databaseId, owner.getLease());
         }
     }
 

@@ -1,13 +1,17 @@
 package io.wharf.commit.replica;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.Lease;
 import io.wharf.catalog.NodePins;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.SharedRefresh;
+import io.wharf.commit.replica.ReplicaHeapLimit.Priority;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +38,9 @@ public final class Replicas {
     /** Published pins that are out of date only delay collection, so a node with many databases writes them less often. */
     private static final Duration PIN_AGE_PER_DATABASE = Duration.ofMillis(50);
 
+    /** After a database has exceeded the higher limit, its maintenance gets the limit of a follower for this long. */
+    private static final Duration MAINTENANCE_RETRY_DELAY = Duration.ofMinutes(1);
+
     private static final Duration PIN_TIMEOUT = Duration.ofSeconds(5);
 
     private final Catalog catalog;
@@ -42,6 +49,12 @@ public final class Replicas {
     private final Executor executor;
     private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
     private final SharedRefresh pinPublication;
+    private final Map<String, Lease> declinedLeases = new ConcurrentHashMap<>();
+    private final Multiset<String> adoptedDatabaseIds = ConcurrentHashMultiset.create();
+
+    /** When each database exceeded the limit of {@link Priority#REQUIRED}, within {@link #MAINTENANCE_RETRY_DELAY}. */
+    private final Map<String, Long> refusalNanosByDatabaseId = new ConcurrentHashMap<>();
+
     private volatile Set<String> maintainedDatabaseIds = Set.of();
 
     // Confined to pinPublication.
@@ -81,15 +94,65 @@ public final class Replicas {
                         databaseId,
                         replicas.values(),
                         environment.options().maxResidentBytes(),
-                        () -> isExemptFromLimit(databaseId)));
+                        () -> getPriority(databaseId),
+                        priority -> recordRefusal(databaseId, priority)));
     }
 
-    /** Refusing a database that this node owns, or alone can flush, would stop its writes on all nodes. A dropped one needs its fence. */
-    private boolean isExemptFromLimit(String databaseId) {
+    /** An owner that has fenced the log limits its writers instead, and a dropped database needs its fence. */
+    private Priority getPriority(String databaseId) {
         DatabaseRecord database = membership.getTopology().databases().get(databaseId);
-        return isOwned(databaseId)
-                || maintainedDatabaseIds.contains(databaseId)
-                || (database != null && database.dropped());
+        if (database == null) {
+            return Priority.FOLLOWED;
+        }
+        if (database.dropped()) {
+            return Priority.UNLIMITED;
+        }
+        if (isOwned(databaseId)) {
+            Replica replica = replicas.get(databaseId);
+            return replica != null
+                            && replica.getHead().epoch() >= database.lease().epoch()
+                    ? Priority.UNLIMITED
+                    : Priority.REQUIRED;
+        }
+        return adoptedDatabaseIds.contains(databaseId)
+                        || (maintainedDatabaseIds.contains(databaseId)
+                                && !refusalNanosByDatabaseId.containsKey(databaseId))
+                ? Priority.REQUIRED
+                : Priority.FOLLOWED;
+    }
+
+    private void recordRefusal(String databaseId, Priority priority) {
+        if (priority == Priority.REQUIRED) {
+            refusalNanosByDatabaseId.put(databaseId, environment.ticker().read());
+        }
+    }
+
+    /** Runs {@code adoption} while the database has the heap limit of a takeover. */
+    public void runAdoption(String databaseId, Runnable adoption) {
+        adoptedDatabaseIds.add(databaseId);
+        try {
+            adoption.run();
+        } finally {
+            adoptedDatabaseIds.remove(databaseId);
+        }
+    }
+
+    /** Records that the takeover for {@code lease} did not fit in the heap, so that this node only follows the database. */
+    public void declineLease(String databaseId, Lease lease) {
+        declinedLeases.put(databaseId, lease);
+        replicas.computeIfPresent(
+                databaseId, (_, replica) -> isUnused(replica, USE_RECORDING_INTERVAL) ? null : replica);
+    }
+
+    public boolean isDeclined(DatabaseRecord database) {
+        return database.lease().equals(declinedLeases.get(database.id()));
+    }
+
+    /** Returns whether this node should own or flush {@code database}, but lacks the heap for it. */
+    public boolean lacksHeapFor(DatabaseRecord database) {
+        return isDeclined(database)
+                || (maintainedDatabaseIds.contains(database.id())
+                        && refusalNanosByDatabaseId.containsKey(database.id()));
     }
 
     public void setMaintainedDatabases(Set<String> databaseIds) {
@@ -110,6 +173,13 @@ public final class Replicas {
 
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
     public void refreshPins() {
+        declinedLeases
+                .keySet()
+                .removeIf(databaseId -> !membership.getTopology().databases().containsKey(databaseId));
+        refusalNanosByDatabaseId
+                .values()
+                .removeIf(
+                        refusalNanos -> environment.ticker().read() - refusalNanos > MAINTENANCE_RETRY_DELAY.toNanos());
         Duration idleTimeout = replicas.values().stream()
                         .anyMatch(replica -> replica.getFollower().isOverLimit())
                 ? IDLE_TIMEOUT_OVER_BUDGET
@@ -164,7 +234,7 @@ public final class Replicas {
 
     private boolean isOwned(String databaseId) {
         DatabaseRecord database = membership.getTopology().databases().get(databaseId);
-        return database != null && database.lease().isHeldBy(membership.getNode());
+        return database != null && database.lease().isHeldBy(membership.getNode()) && !isDeclined(database);
     }
 
     private boolean isUnused(Replica replica, Duration idleTimeout) {
@@ -172,7 +242,12 @@ public final class Replicas {
         if (database == null || database.dropped()) {
             return replica.isIdle(Duration.ZERO);
         }
-        return !isOwned(replica.getDatabaseId()) && replica.isIdle(idleTimeout);
+        // The partial state of a load that failed under the higher limit would keep all followed databases from
+        // growing.
+        boolean isOversized = replica.getFollower().isOverLimit()
+                && replica.getHead().state().getResidentBytes()
+                        > environment.options().maxResidentBytes();
+        return !isOwned(replica.getDatabaseId()) && replica.isIdle(isOversized ? USE_RECORDING_INTERVAL : idleTimeout);
     }
 
     private void writePins() {

@@ -153,12 +153,21 @@ public record ComputeNode(
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
+        runtime.setCauseSupplier(() -> describeDeclinedDatabases(commits.countDeclinedDatabases()));
         runtime.markStarted(() -> !store.isAvailable()
                 ? NodeState.UNAVAILABLE
                 : commits.getTopology().isReplaced(commits.getNode())
                         ? NodeState.REPLACED
                         : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
+    }
+
+    /** The node stays up, since it serves the other databases. {@code /health} needs no login, so it names none. */
+    private static String describeDeclinedDatabases(long databaseCount) {
+        return databaseCount == 0
+                ? ""
+                : "its heap is too small to own or flush %d of its databases. Increase it, or start a larger node"
+                        .formatted(databaseCount);
     }
 
     /** A JVM without it is set up for the quick start of a short-lived node. */

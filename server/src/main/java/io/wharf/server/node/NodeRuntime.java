@@ -57,7 +57,7 @@ public final class NodeRuntime {
         return Metrics.globalRegistry;
     }
 
-    /** {@code newCauseSupplier} returns why the node is not up, or an empty string. */
+    /** {@code newCauseSupplier} returns why the node is not up or declines work, or an empty string. */
     void setCauseSupplier(Supplier<String> newCauseSupplier) {
         causeSupplier = newCauseSupplier;
     }
