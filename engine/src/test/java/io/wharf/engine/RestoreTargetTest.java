@@ -26,6 +26,22 @@ class RestoreTargetTest extends AccessTestBase {
         assertThat(local.query("SELECT id FROM orders")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TEMP TABLE orders CLONE public.orders",
+                "CREATE SCHEMA dev; SET search_path = dev, public; CREATE TABLE orders CLONE public.orders",
+                "CREATE SCHEMA dev; SET search_path = dev, public; CREATE VIEW orders AS SELECT 1"
+            })
+    void refusesNameThatNowMeansAnotherRelation(String shadowingSql) {
+        local.execute("INSERT INTO orders VALUES (2, 'new')");
+        local.execute(shadowingSql);
+        local.expectError(restoreSql, "42P07");
+        assertThat(local.query("SELECT count(*) FROM public.orders")).containsExactly("2");
+        local.execute(restoreSql.replace("orders", "public.orders"));
+        assertThat(local.query("TABLE public.orders")).containsExactly("1|old");
+    }
+
     @Test
     void refusesTableOfAnotherOwner() {
         local.execute(expandNames("DROP TABLE orders; GRANT CREATE ON SCHEMA public TO :first"));

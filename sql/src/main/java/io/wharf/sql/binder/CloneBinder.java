@@ -56,6 +56,7 @@ final class CloneBinder {
         RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
         if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, source))) {
+            checkNotShadowed(restore.source().name(), table);
             checkViews(past, table);
             List<SchemaChange> changes = new ArrayList<>(List.of(
                     new SchemaChange.TruncateTable(table.id()),
@@ -82,6 +83,20 @@ final class CloneBinder {
         TableDefinition target =
                 copyDefinition(past, creator.defineEmptyTable(new SchemaSyntax.NewRelation(name, false, false)));
         return new Command.CloneTable(creator.createRelation(RESTORE_TAG, target, false), source.scanId(), target.id());
+    }
+
+    /** Throws 42P07 if {@code name}, which resolved to {@code table} at the past version, now resolves to another schema's relation. */
+    private void checkNotShadowed(QualifiedName name, TableDefinition table) {
+        context.getRelations()
+                .findRelation(name)
+                .filter(relation -> relation.id() != table.id())
+                .ifPresent(relation -> {
+                    throw CreateBinder.createDuplicateRelationError(table.name())
+                            .withDetail(
+                                    "The name now means a relation in schema \"%s\", but at that version it meant the table in schema \"%s\"."
+                                            .formatted(relation.schemaName(), table.schemaName()))
+                            .withHint("Qualify the name with its schema.");
+                });
     }
 
     /** Returns whether {@code source} was dropped, and {@code current} has its owner and columns, without reusing a column id for another column. */
