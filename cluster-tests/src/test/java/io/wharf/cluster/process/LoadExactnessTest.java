@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.data.SqlType;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -65,6 +67,36 @@ class LoadExactnessTest {
         assertRefused(loadFile("id int, a text, b text", content.getBytes(UTF_8)), "line 2 is a row of data");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Ann,\na,b\nCid,Oslo\n", "Ann, Rome\na,b\nCid,Oslo\n"})
+    @KnownIssue(failurePattern = "expected: 1\\s+but was: 0")
+    void refusesRowThatResemblesATitle(String content) throws Exception {
+        assertRefused(loadFile("a text, b text", content.getBytes(UTF_8)), "line 1 is a row of data");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "frame.set_index('id')",
+                "frame.set_index('id', drop=False)",
+                "frame.set_index('id')[::-1]",
+                "frame"
+            })
+    void loadsNamedRangeIndexOfPandas(String frameExpression) throws Exception {
+        Path file = writePandasFrame(frameExpression + ".to_parquet(path, row_group_size=5000)");
+        loadPath("id int, copy int", file).getCheckedOutput();
+        assertThat(cluster.queryLong("etl-0", "SELECT count(*) FROM target WHERE id = copy"))
+                .isEqualTo(300_000);
+    }
+
+    @Test
+    void refusesPartOfPandasFrameWithoutItsIndex() throws Exception {
+        Path file = writePandasFrame("pyarrow.parquet.write_table(pyarrow.table(frame.set_index('id'))[5:7], path)");
+        assertRefused(loadPath("id int, copy int", file), "index=True");
+        assertThat(loadPath("id int, copy int", file, "--skip-column=id").getCheckedOutput())
+                .contains("Loaded 2 rows");
+    }
+
     @Test
     void loadsAllGzipMembersOrNone() throws Exception {
         byte[] firstMember = compressText("a\n1\n2\n");
@@ -107,6 +139,10 @@ class LoadExactnessTest {
             false | date      | 01 02 2024          | --time-zone=UTC    | --date-order
             false | interval  | 1.500 seconds       | --decimal-mark=comma | --decimal-mark
             false | int[]     | {25.000}            | --time-zone=UTC    | 25.000
+            false | numeric[] | {1,25.000}          | --time-zone=UTC    | --decimal-mark
+            true  | numeric[] | {25.000}            | --time-zone=UTC    | --decimal-mark
+            false | timestamp | 2024-01-15 23:45:00 | --time-zone=GMT +2 | east of UTC
+            false | timestamp | 2024-01-15 23:45:00 | --time-zone=CET+1  | east of UTC
             false | date      | 010212              | --date-order=dmy   | YYMMDD
             false | interval  | 1,5 hours           | --time-zone=UTC    | --decimal-mark
             false | date      | 2024-01-15 23:45:00 | --time-zone=UTC    | time of day
@@ -123,6 +159,25 @@ class LoadExactnessTest {
         cluster.runWharf("export", "--query=SELECT timestamptz '2024-01-01 12:00Z' AS a", file.toString());
         loadFile("a timestamp", Files.readAllBytes(file), "--time-zone=+02").getCheckedOutput();
         assertThat(cluster.runPsql("etl-0", "TABLE target")).isEqualTo("2024-01-01 14:00:00\n");
+    }
+
+    @Test
+    void decimalWithoutIntegerDigitsHasLeadingZero() throws Exception {
+        Path file = directory.resolve("fraction.parquet");
+        cluster.runWharf("export", "--query=SELECT (-0.1)::numeric(2,2) AS a", file.toString());
+        loadPath("a text", file).getCheckedOutput();
+        assertThat(cluster.runPsql("etl-0", "TABLE target")).isEqualTo("-0.10\n");
+    }
+
+    @Test
+    void skipsMarkerFileAndRefusesDirectoryInAnotherEncoding() throws Exception {
+        Path root = Files.createDirectories(directory.resolve("encoded"));
+        Path partition = Files.createDirectories(root.resolve("b=M%C3%BCn"));
+        Files.writeString(partition.resolve("0.csv"), "a\n1\n");
+        Files.writeString(partition.resolve("_tmp_b=x.csv"), "a\n2\n");
+        assertThat(loadPath("a int, b text", root).getCheckedOutput()).contains("Loaded 1 rows");
+        Files.move(partition, root.resolve("b=M%FCn"));
+        assertRefused(loadPath("a int, b text", root), "not valid UTF-8");
     }
 
     @Test
@@ -207,6 +262,22 @@ class LoadExactnessTest {
                 .getCheckedOutput();
         assertThat(cluster.runPsql("etl-0", "SELECT a, b AT TIME ZONE 'UTC' FROM target"))
                 .isEqualTo("00:00:01.5|2024-01-15 08:00:00\n");
+    }
+
+    private static Path writePandasFrame(String writeStatement) {
+        Path file = directory.resolve("frame.parquet");
+        String script = """
+                import sys, pandas, pyarrow.parquet
+                path, ids = sys.argv[1], range(-1000, 899000, 3)
+                frame = pandas.DataFrame({"id": ids, "copy": ids})
+                frame.attrs["missing_value"] = float("nan")
+                """ + writeStatement;
+        Programs.runProgram(
+                        List.of(Programs.getToolProgram("WHARF_PYTHON_BIN", "python"), "-", file.toString()),
+                        Map.of(),
+                        script)
+                .getCheckedOutput();
+        return file;
     }
 
     private static void assertRefused(Programs.Result result, String expectedCause) throws Exception {

@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
 
 /** The options of the commands that connect to a compute node as a SQL client. */
 final class ConnectionOptions {
-    private static final Pattern AMBIGUOUS_OFFSET = Pattern.compile("(?i)(?=.*[1-9])((UTC|GMT)[+-]|[+-]?\\d+:)[\\d:]+");
+    private static final Pattern AMBIGUOUS_OFFSET =
+            Pattern.compile("(?i)(?=.*[1-9]) *([a-z]+ *[+-]? *|[+-]? *\\d+:)[\\d:.]+ *");
 
     private static final class Target {
         @Option(

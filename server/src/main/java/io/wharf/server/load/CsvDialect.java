@@ -40,6 +40,10 @@ public record CsvDialect(
     private static final Pattern AMBIGUOUS_INTERVAL =
             Pattern.compile("[\\p{Punct}&&[^-+.:,@=\"]]|(?<![\\d:.]|\\d-)\\d[\\d.]*+[\\s,]++[\\d.]++\\s*+\\p{L}");
 
+    /** COPY applies the sign of {@code -1h30m} only to the hour, and reads {@code 2-3 days} as years and months. */
+    private static final Pattern AMBIGUOUS_MINUS =
+            Pattern.compile("^-[\\d.]++\\s*+\\p{L}++[\\s,]*+[\\d.]++\\s*+\\p{L}|\\d-[\\d.]++\\s*+(?!T\\d)\\p{L}");
+
     /** .NET and PowerShell separate the days of a duration from its time with a point. */
     private static final Pattern DAYS_AND_TIME = Pattern.compile("^(-?)(\\d++)\\.(?=\\d\\d?:\\d)");
 
@@ -131,6 +135,10 @@ public record CsvDialect(
         if (AMBIGUOUS_INTERVAL.matcher(converted).find()) {
             throw new UsageException(
                     "the interval \"" + value + "\" has a number without a unit, or punctuation that would be ignored");
+        }
+        if (AMBIGUOUS_MINUS.matcher(converted).find()) {
+            throw new UsageException("the minus sign of the interval \"" + value
+                    + "\" is ambiguous; give each quantity its own sign and unit");
         }
         return SECONDS_COMMA.matcher(converted).replaceAll(".");
     }

@@ -144,7 +144,7 @@ final class CsvFile implements InputFile {
         boolean hasCommaDelimiter = header.delimiter() == ',' && header.names().size() > 1;
         return new DecimalPointCheck(
                 column,
-                hasCommaDelimiter && TypeFamily.classifyKind(column.type().kind()) == TypeFamily.FRACTIONAL,
+                hasCommaDelimiter && TypeFamily.classifyScalars(column.type()) == TypeFamily.FRACTIONAL,
                 dialect);
     }
 

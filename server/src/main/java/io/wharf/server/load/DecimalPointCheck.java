@@ -1,9 +1,9 @@
 package io.wharf.server.load;
 
-import io.wharf.data.SqlType;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class DecimalPointCheck {
     private static final Pattern POSSIBLE_THOUSANDS = Pattern.compile("\\s*[+−-]?[1-9]\\d{0,2}(\\.\\d{3})++\\s*");
 
+    private static final Splitter ELEMENT_SPLITTER = Splitter.on(CharMatcher.anyOf("{},\""));
+
     private final ResultColumn column;
 
     private boolean isResolved;
@@ -21,10 +23,9 @@ final class DecimalPointCheck {
 
     DecimalPointCheck(ResultColumn column, boolean isPointImplied, CsvDialect dialect) {
         this.column = column;
-        SqlType scalarType = Objects.requireNonNullElse(column.type().elementType(), column.type());
         isResolved = isPointImplied
                 || dialect.decimalMark() != null
-                || !TypeFamily.classifyKind(scalarType.kind()).isNumber();
+                || !TypeFamily.classifyScalars(column.type()).isNumber();
     }
 
     static boolean isAmbiguousNumber(String text) {
@@ -32,6 +33,14 @@ final class DecimalPointCheck {
     }
 
     void checkField(String field, String positionUnit, long position) {
+        if (column.type().elementType() == null) {
+            checkNumber(field, positionUnit, position);
+        } else if (!isResolved) {
+            ELEMENT_SPLITTER.split(field).forEach(element -> checkNumber(element, positionUnit, position));
+        }
+    }
+
+    private void checkNumber(String field, String positionUnit, long position) {
         if (isResolved || field.indexOf('.') < 0) {
             return;
         }

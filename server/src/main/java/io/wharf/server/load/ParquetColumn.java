@@ -99,7 +99,7 @@ final class ParquetColumn {
                 options);
         UnaryOperator<String> cast =
                 ScalarConversions.createConversion(decoder.kind(), target, dialect, options.timeZone());
-        if (TypeFamily.classifyKind(target.kind()).isNumber()
+        if (TypeFamily.classifyScalars(target).isNumber()
                 && Set.of(TypeFamily.TEXT, TypeFamily.JSON, TypeFamily.BINARY)
                         .contains(TypeFamily.classifyKind(decoder.kind()))) {
             return text -> {

@@ -57,8 +57,8 @@ final class ParquetFile implements InputFile {
                 DecimalPointCheck pointCheck = new DecimalPointCheck(column, false, dialect);
                 pointChecks.add(pointCheck);
                 sourceColumns.add(new ParquetColumn(
-                        "#" + (index + 1),
-                        SourceType.parseType(sourceTypes.get(index)),
+                        footer.formatColumnSql(index, totalRowCount),
+                        SourceType.parseType(footer.isRangeIndex(index) ? "BIGINT" : sourceTypes.get(index)),
                         footer.getLeaves(index),
                         column.type(),
                         dialect,

@@ -72,6 +72,8 @@ final class ParquetFooter {
     private final List<SchemaNode> columns = new ArrayList<>();
     private final @Nullable Schema arrowSchema;
     private final Map<String, String> fastparquetTypes;
+    /** The last of {@code columnNames}, if it is present. */
+    private final @Nullable PandasRangeIndex rangeIndex;
 
     ParquetFooter(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
@@ -85,10 +87,17 @@ final class ParquetFooter {
             arrowSchema = findMetadataValue("ARROW:schema")
                     .map(ParquetFooter::decodeArrowSchema)
                     .orElse(null);
+            String pandasMetadata = findMetadataValue("pandas").orElse("{}");
             fastparquetTypes = Strings.nullToEmpty(metadata.getCreated_by()).startsWith("fastparquet")
-                    ? FastparquetColumn.parseNumpyTypes(
-                            findMetadataValue("pandas").orElse("{}"))
+                    ? FastparquetColumn.parseNumpyTypes(pandasMetadata)
                     : Map.of();
+            rangeIndex = PandasRangeIndex.parseIndex(pandasMetadata)
+                    .filter(index -> !columnNames.contains(index.name()))
+                    .orElse(null);
+            if (rangeIndex != null) {
+                columnNames.add(rangeIndex.name());
+                columns.add(new SchemaNode(new SchemaElement(rangeIndex.name()).setType(Type.INT64), List.of()));
+            }
         } catch (IOException | RuntimeException exception) {
             throw new UsageException(
                     "the Parquet footer is missing or invalid; the file is truncated or corrupt", exception);
@@ -119,6 +128,17 @@ final class ParquetFooter {
 
     List<String> getColumnNames() {
         return columnNames;
+    }
+
+    boolean isRangeIndex(int columnIndex) {
+        return rangeIndex != null && columnIndex == columns.size() - 1;
+    }
+
+    /** Returns the DuckDB expression of a column in a scan of the file, which has {@code rowCount} rows. */
+    String formatColumnSql(int columnIndex, long rowCount) {
+        return rangeIndex != null && isRangeIndex(columnIndex)
+                ? rangeIndex.formatSql(rowCount)
+                : "#" + (columnIndex + 1);
     }
 
     /** Returns the scalars of a column in depth-first order. */

@@ -47,7 +47,7 @@ final class PartitionedFile implements InputFile {
         for (int index = 0; index < directoryNames.size(); index++) {
             String directoryName = directoryNames.get(index);
             String[] parts = directoryName.split("=", 2);
-            String name = decodeEscapes(parts[0]);
+            String name = parts.length < 2 ? directoryName : decodeEscapes(parts[0]);
             boolean isBelowArgument = index < source.directoryDepth();
             if (parts.length < 2
                     || table.isSkipped(name)
@@ -150,7 +150,11 @@ final class PartitionedFile implements InputFile {
 
     /** A plus sign, and a percent sign that begins no escape, are literal. */
     private static String decodeEscapes(String text) {
-        return URLDecoder.decode(
+        String decoded = URLDecoder.decode(
                 text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), StandardCharsets.UTF_8);
+        if (decoded.indexOf('\uFFFD') >= 0) {
+            throw new UsageException("\"" + text + "\" in a directory's name is not valid UTF-8; rename the directory");
+        }
+        return decoded;
     }
 }

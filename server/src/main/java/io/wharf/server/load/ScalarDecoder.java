@@ -70,7 +70,13 @@ record ScalarDecoder(TypeKind kind, UnaryOperator<String> function) {
             case "BOOLEAN" -> new ScalarDecoder(TypeKind.BOOLEAN, IDENTITY);
             case "FLOAT" -> new ScalarDecoder(TypeKind.REAL, IDENTITY);
             case "DOUBLE" -> new ScalarDecoder(TypeKind.DOUBLE, IDENTITY);
-            case "DECIMAL" -> new ScalarDecoder(TypeKind.NUMERIC, IDENTITY);
+            // DuckDB omits the zero before the point if the type has only fractional digits.
+            case "DECIMAL" ->
+                new ScalarDecoder(
+                        TypeKind.NUMERIC,
+                        leaf.element().getPrecision() == leaf.element().getScale()
+                                ? text -> new BigDecimal(text).toPlainString()
+                                : IDENTITY);
             case "VARCHAR", "\"NULL\"" -> new ScalarDecoder(TypeKind.TEXT, IDENTITY);
             case "JSON" -> new ScalarDecoder(TypeKind.JSON, IDENTITY);
             case "UUID" -> new ScalarDecoder(TypeKind.UUID, IDENTITY);

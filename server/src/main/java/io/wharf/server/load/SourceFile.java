@@ -80,7 +80,7 @@ public record SourceFile(Path path, int directoryDepth) {
         for (Path entry : listEntries(directory)) {
             String name = entry.getFileName().toString();
             rejectTableLog(entry);
-            if (IGNORED_NAME.matcher(name).matches()) {
+            if (IGNORED_NAME.matcher(name).matches() || (name.startsWith("_") && !Files.isDirectory(entry))) {
                 continue;
             }
             if (Files.isDirectory(entry)) {

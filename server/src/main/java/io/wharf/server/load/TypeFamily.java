@@ -1,6 +1,8 @@
 package io.wharf.server.load;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import java.util.Objects;
 
 /** Types whose values are converted alike. */
 enum TypeFamily {
@@ -12,6 +14,11 @@ enum TypeFamily {
     BINARY,
     ARRAY,
     OTHER;
+
+    /** Returns the family of {@code type}, or of its elements if it is an array. */
+    static TypeFamily classifyScalars(SqlType type) {
+        return classifyKind(Objects.requireNonNullElse(type.elementType(), type).kind());
+    }
 
     static TypeFamily classifyKind(TypeKind kind) {
         return switch (kind) {

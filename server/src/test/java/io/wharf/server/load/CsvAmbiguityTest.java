@@ -97,6 +97,9 @@ class CsvAmbiguityTest {
             TIMESTAMP   | 1700000101                         | YYYYMMDD
             INTERVAL    | 1 000 hours                        | without a unit
             INTERVAL    | 1, 5 hours                         | without a unit
+            INTERVAL    | -1h30m0s                           | minus sign
+            INTERVAL    | -1 hour 30 minutes                 | minus sign
+            INTERVAL    | 2-3 days                           | minus sign
             INTERVAL    | (5 hours)                          | punctuation
             """)
     void refusesAmbiguousValue(TypeKind kind, String value, String expectedCause) {
@@ -117,6 +120,9 @@ class CsvAmbiguityTest {
             INTERVAL    | 1 day,5 hours                | 1 day 05:00:00
             INTERVAL    | 2 days, 3:04:05              | 2 days 03:04:05
             INTERVAL    | 1-2 3 4:05:06                | 1 year 2 mons 3 days 04:05:06
+            INTERVAL    | -1 years -2 mons +3 days     | -1 years -2 mons +3 days
+            INTERVAL    | -1 day, 23:00:00             | -1 days +23:00:00
+            INTERVAL    | P0001-02-03T04:05:06         | 1 year 2 mons 3 days 04:05:06
             INTERVAL    | @ 1 hour 30 mins ago         | -01:30:00
             """)
     void convertsUnambiguousValue(TypeKind kind, String value, String expected) {
