@@ -92,6 +92,21 @@ class PsycopgTest(unittest.TestCase):
                 self.connection.execute("INSERT INTO parcels VALUES (1), (0)")
         self.assertEqual(self.fetch_value("SELECT count(*) FROM parcels"), 1)
 
+    def test_failed_commit_of_a_flushed_pipeline_closes_the_connection(self):
+        other = self.enterContext(psycopg.connect(autocommit=True))
+        other.execute("CREATE TABLE counters (id int PRIMARY KEY, value int); INSERT INTO counters VALUES (1, 0)")
+        self.addCleanup(other.execute, "DROP TABLE counters")
+        client = psycopg.connect(autocommit=True)
+        self.addCleanup(client.close)
+        increment_sql = "UPDATE counters SET value = value + 1 WHERE id = 1 RETURNING value"
+        with self.assertRaises(psycopg.OperationalError), client.pipeline():
+            self.assertEqual(client.execute(increment_sql).fetchone(), (1,))
+            other.execute(increment_sql)
+        with self.assertRaises(psycopg.OperationalError):
+            client.cursor().executemany(increment_sql, [()], returning=True)
+        self.assertTrue(client.closed)
+        self.assertEqual(other.execute(increment_sql).fetchone(), (2,))
+
     def test_statement_timeout_cancels_a_query(self):
         self.connection.execute("SELECT set_config('statement_timeout', %s, true)", ["100"])
         with self.assertRaises(psycopg.errors.QueryCanceled):

@@ -182,6 +182,7 @@ final class ClientConnection implements SessionClient {
     private void dispatchMessages(QueryHandler sessionHandler) {
         boolean skipsUntilSync = false;
         boolean endsRequest = true;
+        char previousType = 'S';
         while (true) {
             if (endsRequest) {
                 admission.finishRequest(
@@ -193,13 +194,17 @@ final class ClientConnection implements SessionClient {
             }
             if (type == 'Q' && sessionHandler.hasDeferredPortals()) {
                 // An error of theirs discards the query, as it does any message before Sync.
-                skipsUntilSync = !handleMessage('H', sessionHandler);
+                skipsUntilSync = !handleMessage('H', sessionHandler, false);
             }
             if (skipsUntilSync && type != 'S') {
                 continue;
             }
             endsRequest = type == 'S' || type == 'Q' || type == 'F';
-            skipsUntilSync = !handleMessage(type, sessionHandler) && !endsRequest;
+            // After a Flush, a commit's error can only answer Sync. psycopg would then attribute each later response to
+            // the wrong request.
+            boolean isErrorFatal = previousType == 'H' && type == 'S';
+            previousType = type;
+            skipsUntilSync = !handleMessage(type, sessionHandler, isErrorFatal) && !endsRequest;
             if (endsRequest) {
                 writer.writeReadyForQuery(sessionHandler.getSession().getTransactionStatus());
                 sessionHandler.getSession().acknowledgeCommit();
@@ -233,7 +238,7 @@ final class ClientConnection implements SessionClient {
     }
 
     /** Returns false if it reported an error. */
-    private boolean handleMessage(char type, QueryHandler sessionHandler) {
+    private boolean handleMessage(char type, QueryHandler sessionHandler, boolean isErrorFatal) {
         try {
             admission.admitMessage(type, reader);
             sessionHandler.getSession().addQueueDelay(admission.takeQueueDelayNanos());
@@ -241,7 +246,10 @@ final class ClientConnection implements SessionClient {
             return true;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
             WharfException error = createClientError(failure);
-            if (reader.isFramingLost() || transport.isClosed() || error.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
+            if (isErrorFatal
+                    || reader.isFramingLost()
+                    || transport.isClosed()
+                    || error.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
                 throw error;
             }
             sessionHandler.failTransaction();

@@ -42,6 +42,7 @@ final class MessageWriter {
 
     /** Returns the buffer to which the caller appends the body before it calls {@link #endMessage}. */
     OutputBuffer beginMessage(char type) {
+        flushFullBuffer();
         buffer.truncate(finishedSize);
         buffer.writeByte(type);
         buffer.writeInt(0);
@@ -52,6 +53,13 @@ final class MessageWriter {
         buffer.setInt(finishedSize + 1, buffer.size() - finishedSize - 1);
         lastMessageOffset = finishedSize;
         finishedSize = buffer.size();
+        // A CommandComplete stays available to retractLastResult until the next message.
+        if (buffer.getBytes()[lastMessageOffset] != 'C') {
+            flushFullBuffer();
+        }
+    }
+
+    private void flushFullBuffer() {
         if (finishedSize + deferredBytes >= FLUSH_THRESHOLD_BYTES) {
             flushMessages();
             Carriers.yieldCarrier();
@@ -60,12 +68,10 @@ final class MessageWriter {
 
     /** Leaves a gap in the output, which {@code action} fills with messages at the next flush. */
     void deferMessages(Runnable action) {
+        flushFullBuffer();
         deferredBytes += finishedSize + BYTES_PER_DEFERRAL;
         deferBuffer();
         deferrals.add(action);
-        if (deferredBytes >= FLUSH_THRESHOLD_BYTES) {
-            flushMessages();
-        }
     }
 
     /** Removes the end of the unsent output if it is a CommandComplete or a deferred result. */

@@ -32,6 +32,10 @@ final class QueryHandler implements AutoCloseable {
     private static final long BYTES_PER_MESSAGE_BYTE = 4;
 
     private static final String UNNAMED = "";
+    /** pgjdbc names these statements, and must be able to end a block while other sessions hold the heap for statements. */
+    private static final Set<String> TRANSACTION_STATEMENTS = Set.of("BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK");
+
+    private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
 
     /** What it takes to prepare a long unnamed statement again, whose plan an idle connection does not keep. */
     private record StatementText(
@@ -54,6 +58,7 @@ final class QueryHandler implements AutoCloseable {
     private final Set<Portal> unstartedQueries = new LinkedHashSet<>();
 
     private long bindCount;
+    private int unaccountedStatementCount;
 
     QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer, HeapAccount messageAccount) {
         this.session = session;
@@ -153,13 +158,21 @@ final class QueryHandler implements AutoCloseable {
         statements.addObject(
                 name,
                 Optional.ofNullable(statement),
-                () -> name.isEmpty()
-                        ? reader.retainMessage()
-                        : session.retainStatement(statement, (long) name.length() + sql.length()));
+                () -> name.isEmpty() ? reader.retainMessage() : retainNamedStatement(name, sql, statement));
         if (name.isEmpty() && statement != null && sql.length() > MessageMemory.MAX_UNACCOUNTED_SQL_LENGTH) {
             retainText(new StatementText(sql, statement.getParameterTypes(), statement.getResultColumns()));
         }
         batch.writeResponse(() -> writer.writeMessage('1'));
+    }
+
+    private SqlSession.Retention retainNamedStatement(String name, String sql, @Nullable PreparedStatement statement) {
+        if (TRANSACTION_STATEMENTS.contains(sql)
+                && name.length() <= MAX_UNACCOUNTED_NAME_LENGTH
+                && unaccountedStatementCount < TRANSACTION_STATEMENTS.size()) {
+            unaccountedStatementCount++;
+            return () -> unaccountedStatementCount--;
+        }
+        return session.retainStatement(statement, (long) name.length() + sql.length());
     }
 
     private void retainText(StatementText text) {

@@ -99,6 +99,34 @@ class ProtocolServerTest {
     }
 
     @Test
+    void errorOfCommitReplacesResultThatFillsTheBuffer() throws IOException {
+        RawClient client = openSession();
+        // Each ParseComplete has 5 bytes, and the buffer is sent at 32 KiB.
+        for (int parseCount = 6545; parseCount < 6555; parseCount++) {
+            for (int index = 0; index < parseCount; index++) {
+                client.addMessage('P', "", "conflict", (short) 0);
+            }
+            assertThat(client.addPortal("", "conflict")
+                            .addMessage('E', "", 0)
+                            .addMessage('S')
+                            .exchangeMessages())
+                    .endsWith("2", "E 40001", "Z I");
+        }
+    }
+
+    @Test
+    void firstNamedTransactionStatementsNeedNoHeap() throws IOException {
+        RawClient client = openSession();
+        for (String sql : List.of("BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK")) {
+            client.addMessage('P', sql, sql, (short) 0);
+        }
+        assertThat(client.addMessage('S').exchangeMessages()).containsExactly("1", "1", "1", "1", "Z I");
+        assertThat(service.retainedCount).hasValue(0);
+        client.addMessage('P', "fifth", "COMMIT", (short) 0).addMessage('S').exchangeMessages();
+        assertThat(service.retainedCount).hasValue(1);
+    }
+
+    @Test
     void cancelsCopyInTheMiddleOfMessage() throws IOException {
         RawClient client = openSession();
         client.addMessage('Q', "copy").exchangeMessages();

@@ -139,7 +139,8 @@ final class ScriptedService implements SqlService {
         @Override
         public List<ParsedStatement> parseStatements(String commentedSql) {
             String sql = commentedSql.replaceFirst("--.*", "");
-            if (!sql.matches("((count \\d{1,7}|echo|array|copy|begin|commit|fail|write|conflict)(;|$))*+")) {
+            if (!sql.matches(
+                    "((count \\d{1,7}|echo|array|copy|begin|commit|fail|write|conflict|BEGIN READ ONLY|BEGIN|COMMIT|ROLLBACK)(;|$))*+")) {
                 throw new WharfException(SqlState.SYNTAX_ERROR, "syntax error");
             }
             return Arrays.stream(sql.split(";", -1))
