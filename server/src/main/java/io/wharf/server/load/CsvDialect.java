@@ -48,8 +48,9 @@ public record CsvDialect(
     private static final Pattern DAYS_AND_TIME = Pattern.compile("^(-?)(\\d++)\\.(?=\\d\\d?:\\d)");
 
     /** After a time: a word other than a name of UTC, or an offset other than zero. */
-    private static final Pattern NONZERO_OFFSET = Pattern.compile(
-            "(?i)(?::\\d++|\\d{4})(?:\\.\\d*+)?+ *+(?:[ap]m\\b)?+ *+(?:(?:z|utc|gmt)\\b)?+(?:[a-z][\\w/+-]*+|[+-][0:]*+[1-9][\\d:]*+)$");
+    private static final Pattern NONZERO_OFFSET =
+            Pattern.compile("(?i)(?::\\d++|\\d{4})(?:\\.\\d*+)?+\\s*+(?:[ap]m\\b)?+\\s*+(?:(?:z|utc|gmt)\\b)?+\\s*+"
+                    + "(?:(?![ap]m$)[a-z][\\w/+-]*+(?:\\s++dst)?+|[+-]\\s*+[0:]*+[1-9][\\d:]*+)(?:\\s*+[ap]m)?+$");
 
     private static final Pattern SECONDS_COMMA = Pattern.compile("(?<=\\d:\\d\\d?),(?=\\d)");
     /** In a file, {@code GMT+2} is east of UTC. COPY would read it as a POSIX zone, which is west. */

@@ -100,6 +100,11 @@ class CsvAmbiguityTest {
             INTERVAL    | -1h30m0s                           | minus sign
             INTERVAL    | -1 hour 30 minutes                 | minus sign
             INTERVAL    | 2-3 days                           | minus sign
+            TIME        | 08:00 - 12:00                      | offset
+            TIME        | 8:00 AM - 5:00 PM                  | offset
+            TIME        | 10:00:00\t+02                      | offset
+            TIME        | 10:00:00 +02 PM                    | offset
+            TIME        | 10:00 EST PM                       | offset
             INTERVAL    | (5 hours)                          | punctuation
             """)
     void refusesAmbiguousValue(TypeKind kind, String value, String expectedCause) {
@@ -123,6 +128,8 @@ class CsvAmbiguityTest {
             INTERVAL    | -1 years -2 mons +3 days     | -1 years -2 mons +3 days
             INTERVAL    | -1 day, 23:00:00             | -1 days +23:00:00
             INTERVAL    | P0001-02-03T04:05:06         | 1 year 2 mons 3 days 04:05:06
+            TIME        | 10:00 UTC PM                 | 22:00:00
+            TIME        | 10:00:00 PM +00:00           | 22:00:00
             INTERVAL    | @ 1 hour 30 mins ago         | -01:30:00
             """)
     void convertsUnambiguousValue(TypeKind kind, String value, String expected) {
