@@ -159,6 +159,31 @@ class BackupTest extends InProcessCluster {
     }
 
     @Test
+    void holdsADatabaseThatIsReplacedAfterEachSnapshot() throws IOException {
+        AtomicInteger replacementCount = new AtomicInteger();
+        owner.createCounters("sales0").putCounter(1, 1);
+        source.injectAlways(Operation.LIST, openLog(counters).getCounterPrefix(), request -> {
+            int index = replacementCount.incrementAndGet();
+            String key =
+                    "database/" + owner.createCounters("sales" + index).database.getId();
+            owner.service.dropDatabase("sales" + (index - 1));
+            catalog.updateAccessPolicy(_ -> AccessPolicy.EMPTY.putAccessList(key, PRIVATE_LIST));
+            return request.get();
+        });
+        BackupManifest manifest = writeBackup(source);
+        assertThat(manifest.databases())
+                .filteredOn(database -> database.name().startsWith("sales"))
+                .singleElement()
+                .satisfies(database ->
+                        assertThat(manifest.policy().accessLists()).containsOnlyKeys("database/" + database.id()));
+        ObjectStore restored = restoreNewestBackup();
+        assertThat(new StorageVerifier(restored, createTableStorage(restored))
+                        .verifyCluster()
+                        .problems())
+                .isEmpty();
+    }
+
+    @Test
     void holdsEachCommitThatPrecedesOneOfItsRoleChanges() throws IOException {
         source.injectAlways(Operation.LIST, "/counters/", request -> {
             String key = "group/" + counters.putCounter(2, 2);

@@ -8,7 +8,9 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.Database;
 import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.maintenance.collection.StorageVerifier;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,26 @@ class StorageVerifierTest extends InProcessCluster {
         store.putObject(key, content.substring(0, content.size() / 2));
 
         assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", "/checkpoints/"})
+    void reportsUnreadableObjectsOfEachDatabase(String keyPart) {
+        InProcessNode owner = startNode("ingest-0");
+        for (String name : List.of("first", "second")) {
+            CounterTable counters = owner.createCounters(name);
+            counters.putCounter(1, 1);
+            counters.compactTable();
+            awaitCheckpoint(counters, counters.putCounter(2, 2));
+        }
+        FaultyStore source = new FaultyStore(store);
+        source.injectAlways(FaultyStore.Operation.READ, keyPart, FaultyStore.LOSE_REQUEST);
+        assertThat(new StorageVerifier(source, createTableStorage(source))
+                        .verifyCluster()
+                        .problems())
+                .allMatch(problem -> problem.contains("cannot be read"))
+                .anyMatch(problem -> problem.contains("first"))
+                .anyMatch(problem -> problem.contains("second"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.wharf.maintenance.backup;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
@@ -31,7 +32,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -87,24 +87,27 @@ public final class BackupWriter {
             for (DatabaseRecord database : catalog.readTopology().getLiveDatabases()) {
                 copyDatabase(database).ifPresent(databases::add);
             }
+            // DROP DATABASE changes the topology first, so an unchanged policy has the access list of each live
+            // database.
+            Set<String> liveIds = catalog.readTopology().getLiveDatabases().stream()
+                    .map(DatabaseRecord::id)
+                    .collect(Collectors.toSet());
+            databases.removeIf(database -> !liveIds.contains(database.id()));
             policy = catalog.readAccessPolicy();
         } while (!policy.equals(earlierPolicy) && ++passCount < MAX_PASS_COUNT);
         if (!policy.equals(earlierPolicy)) {
             policy = copyConsistentCut(catalog, databases);
         }
-        // DROP DATABASE changes the topology first, so the policy has the access list of each database that is still
-        // live.
-        Set<String> liveIds = catalog.readTopology().getLiveDatabases().stream()
-                .map(DatabaseRecord::id)
-                .collect(Collectors.toSet());
-        databases.removeIf(database -> !liveIds.contains(database.id()));
         PendingPolicy pending = policy.pendingPolicy();
         if (pending != null && decisionIds.contains(pending.id())) {
             policy = pending.applyToPolicy(policy);
         }
         BackupManifest manifest = new BackupManifest(
                 name,
-                addMigratedLists(policy, earlierPolicy, liveIds),
+                addMigratedLists(
+                        policy,
+                        earlierPolicy,
+                        databases.stream().map(BackupManifest.Database::id).collect(Collectors.toSet())),
                 databases,
                 identity.map(ClusterIdentity::id).orElse(null));
         index.checkCluster(identity, topology);
@@ -121,9 +124,14 @@ public final class BackupWriter {
                     databases.stream()
                             .collect(Collectors.toMap(BackupManifest.Database::id, BackupManifest.Database::version)));
             try {
-                databases.removeIf(copy -> !cut.databasesById().containsKey(copy.id()));
-                databases.replaceAll(copy -> advanceCopy(
-                        copy, Objects.requireNonNull(cut.databasesById().get(copy.id()))));
+                Map<String, BackupManifest.Database> copiesById =
+                        Maps.uniqueIndex(databases, BackupManifest.Database::id);
+                List<BackupManifest.Database> copies = cut.databasesById().values().stream()
+                        .flatMap(target ->
+                                advanceCopy(copiesById.get(target.record().id()), target).stream())
+                        .toList();
+                databases.clear();
+                databases.addAll(copies);
                 return cut.policy();
             } catch (WharfException exception) {
                 // The objects of the cut may have been collected.
@@ -134,21 +142,24 @@ public final class BackupWriter {
         }
     }
 
-    private BackupManifest.Database advanceCopy(BackupManifest.Database copy, ClusterCut.Database target) {
+    /** Returns empty if the database was dropped during the cut. {@code copy} is null if it is new. */
+    private Optional<BackupManifest.Database> advanceCopy(
+            BackupManifest.@Nullable Database copy, ClusterCut.Database target) {
         DatabaseRecord database = target.record();
-        if (target.version() == copy.version()) {
-            return new BackupManifest.Database(
+        if (copy != null && target.version() == copy.version()) {
+            return Optional.of(new BackupManifest.Database(
                     copy.id(),
                     copy.name(),
                     database.preferredGroup(),
                     copy.version(),
                     copy.epoch(),
                     copy.root().withRetention(getRetention(target.root())),
-                    copy.objects());
+                    copy.objects()));
         }
-        ManifestLog log = new ManifestLog(store, copy.id());
-        return copySnapshot(
-                database, log, target.root(), new HistoryReader(log, tableStorage).readVersion(target.version()));
+        ManifestLog log = new ManifestLog(store, database.id());
+        return Optional.of(new HistoryReader(log, tableStorage).readVersion(target.version()))
+                .filter(head -> !head.isDropped())
+                .map(head -> copySnapshot(database, log, target.root(), head));
     }
 
     private static @Nullable Duration getRetention(LogRoot root) {

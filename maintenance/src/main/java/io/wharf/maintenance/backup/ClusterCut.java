@@ -31,7 +31,7 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
 
     private record LogState(LogRoot root, long version) {}
 
-    /** Reads the live ones of the databases in {@code knownVersions}, which has a durable version for each id. */
+    /** Reads all live databases. {@code knownVersions} has a durable version for the id of each that is already known. */
     static ClusterCut readCut(ObjectStore store, Catalog catalog, Map<String, Long> knownVersions) {
         Map<String, Long> versions = new ConcurrentHashMap<>(knownVersions);
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -50,9 +50,10 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
             Map<String, Database> databases = new HashMap<>();
             for (DatabaseRecord record : FutureResults.awaitResult(topologyRead).getLiveDatabases()) {
                 LogState log = logs.get(record.id());
-                if (log != null) {
-                    databases.put(record.id(), new Database(record, log.root(), log.version()));
+                if (log == null) {
+                    log = readLogState(store, record.id(), 0, 1);
                 }
+                databases.put(record.id(), new Database(record, log.root(), log.version()));
             }
             if (policy.equals(catalog.readAccessPolicy())) {
                 return new ClusterCut(policy, databases);

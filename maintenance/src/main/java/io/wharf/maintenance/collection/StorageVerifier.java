@@ -17,6 +17,7 @@ import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Changes;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.ObjectReference;
@@ -92,6 +93,8 @@ public final class StorageVerifier {
                 faultsByKey.forEach((key, fault) -> problems.add(prefix + key + " " + fault));
             } catch (WharfException e) {
                 problems.add(prefix + e.getMessage());
+            } catch (StoreUnavailableException e) {
+                problems.add(prefix + "its log " + describeUnreadableObject(e));
             }
         }
         return new Report(objectCount, byteCount, problems);
@@ -224,6 +227,12 @@ public final class StorageVerifier {
         return objects;
     }
 
+    /** The store reports an object without a readable copy like an outage, so this throws unless storage serves other objects. */
+    private String describeUnreadableObject(StoreUnavailableException failure) {
+        var _ = new Catalog(store).readTopology();
+        return "cannot be read: " + failure.getMessage();
+    }
+
     private Optional<String> findFault(ObjectReference object) {
         try {
             Path directory = Files.createTempDirectory("wharf-verify");
@@ -235,6 +244,8 @@ public final class StorageVerifier {
                 boolean matches = Files.size(file) == object.getSizeBytes()
                         && MoreFiles.asByteSource(file).hash(Hashing.crc32c()).asInt() == object.getCrc32C();
                 return matches ? Optional.empty() : Optional.of("does not match its size and checksum");
+            } catch (StoreUnavailableException e) {
+                return Optional.of(describeUnreadableObject(e));
             } finally {
                 MoreFiles.deleteRecursively(directory);
             }
