@@ -41,6 +41,50 @@ class OlderSnapshotTest extends EngineTestBase {
         assertThat(readAccounts()).containsExactly("1|111", "2|211");
     }
 
+    /** The sizes make a COPY start a chunk, extend one, move one into its file, and stream. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void copyKeepsRowsAndGeneratedValuesWithoutItsSnapshot(String keySql) {
+        local.execute(
+                "CREATE TABLE events (id int, payload text); CREATE TABLE loaded (id bigint %s, balance bigint, number serial, token uuid DEFAULT gen_random_uuid())"
+                        .formatted(keySql));
+        TestSession job = openSession(0);
+        job.execute("SET read_consistency = strong; BEGIN ISOLATION LEVEL READ COMMITTED");
+        long nextId = 0;
+        for (int rowCount : List.of(3, 0, 5, 60_000, 2, 300_000, 300_000, 7, 300_000, 300_000, 300_000, 300_000, 4)) {
+            job.copyRows("loaded (id, balance)", streamAccounts(nextId, Math.min(1, rowCount), rowCount, () -> {}));
+            job.execute("DELETE FROM loaded WHERE id = " + nextId);
+            nextId += rowCount;
+        }
+        String digestSql = "SELECT count(*), sum(id * number % 1009), max(token::text) FROM loaded WHERE id >= 0";
+        String expectedDigest = job.queryValue(digestSql);
+        for (int conflictIndex = 1; conflictIndex <= 2; conflictIndex++) {
+            job.execute("UPDATE accounts SET balance = balance + 1");
+            for (int round = 0; round < 17; round++) {
+                var _ = runBesideIngest(job, "SELECT 1");
+            }
+            local.execute(
+                    "UPDATE accounts SET balance = balance + 10; INSERT INTO loaded VALUES (-" + conflictIndex + ")");
+        }
+        job.execute("COMMIT");
+        assertThat(local.queryValue(digestSql)).isEqualTo(expectedDigest);
+        assertThat(readAccounts()).containsExactly("1|122", "2|222");
+    }
+
+    @Test
+    void copyWithoutItsSnapshotConflictsOnConcurrentKey() {
+        local.execute("CREATE TABLE events (id int, payload text)");
+        TestSession job = openSession(0);
+        job.execute("SET read_consistency = strong; BEGIN ISOLATION LEVEL READ COMMITTED");
+        job.copyRows("accounts", streamAccounts(3, 1, 2, () -> {}));
+        for (int round = 0; round < 17; round++) {
+            var _ = runBesideIngest(job, "SELECT 1");
+        }
+        local.execute("INSERT INTO accounts VALUES (4, 400)");
+        job.expectError("COMMIT", "40001");
+        assertThat(readAccounts()).containsExactly("1|100", "2|200", "4|400");
+    }
+
     /** Before the first write, a snapshot is unpinned at the next statement, so a catch-up must not be able to read it. */
     @Test
     void releasesUnpinnedSnapshotOfLeadingQuery() {

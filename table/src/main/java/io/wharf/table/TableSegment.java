@@ -143,7 +143,7 @@ final class TableSegment {
                 readRows(columns, startPosition, isSelected).readAllBatches());
     }
 
-    private RowStream readRows(List<ColumnDefinition> columns, int startPosition, IntPredicate isSelected) {
+    RowStream readRows(List<ColumnDefinition> columns, int startPosition, IntPredicate isSelected) {
         RowStream source = rows.readColumns(columns);
         return new RowStream() {
             private int batchPosition;

@@ -2,7 +2,6 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import org.postgresql.PGConnection;
 
 class ReleasedSnapshotTest {
     @Test
-    @KnownIssue(failurePattern = "could not serialize access")
     void copyKeepsGeneratedValuesAfterManyFlushes(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest");
                 Connection connection = cluster.openConnection("ingest-0", "wharf", new Properties());

@@ -55,6 +55,13 @@ final class ChangeApplier implements AutoCloseable {
         scope.reportProgress(writer.getRowCount());
     }
 
+    /** Inserts {@code rows}, which have the table's columns and have passed its checks. They do not count in {@link #getRowCount}. */
+    void reinsertRows(RowBatch rows) {
+        scope.getCancellation().throwIfCancelled();
+        reservation.addChanges(rows.getSizeBytes(), scope.getCancellation());
+        writer.getTableWriter().appendRows(rows);
+    }
+
     /** Writes the buffered rows to a file, and lets another bulk statement run until the next {@link #applyBatch}. */
     void releaseBulkPermit() {
         writer.getTableWriter().endFile();

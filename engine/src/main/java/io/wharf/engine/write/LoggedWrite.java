@@ -11,6 +11,7 @@ import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseState;
+import io.wharf.table.InsertedRows;
 import io.wharf.table.StatementChanges;
 import io.wharf.table.Workspace;
 import java.time.Duration;
@@ -33,6 +34,9 @@ public final class LoggedWrite implements LoggedStatement {
     private final boolean inBlock;
     private final boolean keepsRun;
     private @Nullable Run run;
+
+    /** The rows of the last run of a COPY. Unlike {@link #run}, they outlast {@link #releaseSnapshot}. */
+    private @Nullable InsertedRows copiedRows;
 
     private @Nullable KeyRecomputation recomputation;
     private @Nullable Predicate<DatabaseState> rowsAreLive;
@@ -105,6 +109,14 @@ public final class LoggedWrite implements LoggedStatement {
                     SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
         }
         Write write = CommandQueries.findWrite(command);
+        if (rebound) {
+            copiedRows = null;
+        } else if (run == null
+                && write != null
+                && copiedRows != null
+                && !UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged)) {
+            return reinsertRows(write, before, copiedRows);
+        }
         // A small statement is quicker to run again, but must keep its generated values.
         if (rebound
                 || write == null
@@ -139,6 +151,21 @@ public final class LoggedWrite implements LoggedStatement {
         return result.workspace();
     }
 
+    /** Returns {@code before} with {@code rows}, which the last run of {@code write} inserted. The outcome stays the same. */
+    private Workspace reinsertRows(Write write, Workspace before, InsertedRows rows) {
+        statement.getReservation().resetUsage();
+        try (ChangeApplier applier =
+                new ChangeApplier(write, before, statement.getReservation(), statement.getScope())) {
+            rows.forEachBatch(applier::reinsertRows);
+            Workspace after = applier.finishChanges();
+            recordRun(before, after);
+            return after;
+        } finally {
+            statement.getReservation().finishRun();
+            statement.getReservation().releaseBulkChanges();
+        }
+    }
+
     private KeyRecomputation.Result recomputeKeys(Write write, Run lastRun, SnapshotChange current, Workspace before) {
         if (recomputation == null) {
             StatementChanges changes = new StatementChanges(
@@ -163,9 +190,7 @@ public final class LoggedWrite implements LoggedStatement {
     private Workspace rerunStatement(Workspace before, Supplier<@Nullable RowBatch> knownChanges, String reason) {
         if (!statement.canRunAgain()) {
             throw createConflict(
-                    run == null
-                            ? "The transaction has released the snapshot of a COPY to save memory. Use REPEATABLE READ."
-                            : "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
+                    "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
         }
         if (slowRerunCount == MAX_SLOW_RERUN_COUNT) {
             throw createConflict(
@@ -189,6 +214,13 @@ public final class LoggedWrite implements LoggedStatement {
     private void recordRun(Workspace before, Workspace after) {
         run = keepsRun ? new Run(before, after) : null;
         recomputation = null;
+        if (statement.getPlan().getCommand() instanceof Command.CopyFrom copy) {
+            copiedRows = new InsertedRows(
+                    before,
+                    after,
+                    copy.insert().table().id(),
+                    statement.getOutcome().rowCount());
+        }
         if (inBlock && statement.getPlan().getCommand() instanceof Write write && changesRowsByKey(write)) {
             rowsAreLive = new StatementChanges(before, after, write.table().id()).createLivenessTest();
         }
