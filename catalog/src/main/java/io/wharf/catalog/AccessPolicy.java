@@ -3,6 +3,7 @@ package io.wharf.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.wharf.data.AccessList;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,12 @@ public record AccessPolicy(
                 Stream.concat(Stream.of(changeId), recentChangeIds.stream())
                         .limit(MAX_RECENT_CHANGE_COUNT)
                         .toList());
+    }
+
+    /** Returns whether {@link #recentChangeIds} lists every change that follows those of {@code earlier}. */
+    public boolean listsAllChangesSince(AccessPolicy earlier) {
+        return recentChangeIds.size() < MAX_RECENT_CHANGE_COUNT
+                || !Collections.disjoint(recentChangeIds, earlier.recentChangeIds);
     }
 
     public Optional<Role> findRole(String name) {

@@ -208,4 +208,25 @@ class PrivilegeCoverageTest extends AccessTestBase {
         first.execute("SELECT count(*) FROM pg_class");
         assertThat(remote.query("TABLE report")).hasSize(2);
     }
+
+    @Test
+    void commitChecksRolesOnlyForWritesThatRemain() {
+        local.execute(expandNames(
+                "CREATE TABLE notes (id int); GRANT INSERT ON notes TO :first; GRANT INSERT ON accounts TO :second"));
+        String undoneWrite =
+                "SAVEPOINT outer_point; SAVEPOINT inner_point; INSERT INTO accounts VALUES (3, 0); RELEASE inner_point; ROLLBACK TO outer_point;";
+        String keptWrite = "INSERT INTO accounts VALUES (4, 0);";
+        for (String writes : List.of(undoneWrite, keptWrite + undoneWrite, undoneWrite + keptWrite)) {
+            remote.execute(expandNames("GRANT :second TO :first"));
+            first.execute("BEGIN; INSERT INTO notes VALUES (1);" + writes);
+            remote.execute(expandNames("REVOKE :second FROM :first"));
+            if (writes.contains(keptWrite)) {
+                first.expectError("COMMIT", "42501");
+            } else {
+                first.execute("COMMIT");
+            }
+        }
+        assertThat(local.query("TABLE notes")).hasSize(1);
+        assertThat(readAccounts()).hasSize(2);
+    }
 }

@@ -24,6 +24,21 @@ class SystemViewTest extends EngineTestBase {
     }
 
     @Test
+    void newSessionSeesPreferredGroupThatAnotherNodeHasJustStored() {
+        for (String groupName : List.of("science", "dev", "ingest")) {
+            cluster.getCatalog()
+                    .updateTopology(topology -> topology.updateDatabases(
+                            record -> record.name().equals(databaseName),
+                            record -> record.withPreferredGroup(groupName)));
+            assertThat(
+                            openSession(1)
+                                    .queryValue(
+                                            "SELECT preferred_group FROM wharf_databases WHERE database_name = current_database()"))
+                    .isEqualTo(groupName);
+        }
+    }
+
+    @Test
     void showsEachOwnerOfTheDatabase() {
         local.execute("ALTER DATABASE " + databaseName + " SET owner_group = 'etl'");
 

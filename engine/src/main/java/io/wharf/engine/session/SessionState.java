@@ -266,6 +266,12 @@ final class SessionState implements TransactionManager.Listener {
         commitToSharedCatalog(() -> {
             services.policies().finishPolicy(pending, true);
             if (wasDiscardedByDrop(pending)) {
+                if (!services.policies().getPolicy().listsAllChangesSince(pending.policy())) {
+                    throw new WharfException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the outcome of the change to roles or databases is unknown, because database \"%s\" was dropped during the commit"
+                                    .formatted(getDatabaseName()));
+                }
                 policies.commitChanges();
             }
         });

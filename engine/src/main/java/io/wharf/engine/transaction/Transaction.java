@@ -31,10 +31,12 @@ import io.wharf.table.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,10 @@ public final class Transaction {
     private final Set<ViewDefinition> readViews = new HashSet<>(0);
 
     /** One write for each distinct set of privileges, also after the log is disabled. */
-    private final Map<List<?>, Runnable> roleChecks = new HashMap<>(0);
+    private final SequencedMap<List<?>, Runnable> roleChecks = new LinkedHashMap<>(0);
+
+    /** The size of {@link #roleChecks} at each savepoint. */
+    private final List<Integer> savedRoleCheckCounts = new ArrayList<>(0);
 
     private final TransactionLog log;
     private boolean inBlock;
@@ -404,6 +409,7 @@ public final class Transaction {
         log.fixResults();
         pinIsReferenced = true;
         savedChanges.add(workspace);
+        savedRoleCheckCounts.add(roleChecks.size());
         savedBytes = reservation == null ? 0 : reservation.getAcquiredBytes();
     }
 
@@ -411,12 +417,16 @@ public final class Transaction {
     void releaseSavepoints(int firstIndex, boolean wasReadOnly) {
         readOnly = wasReadOnly;
         savedChanges.subList(firstIndex, savedChanges.size()).clear();
+        savedRoleCheckCounts.subList(firstIndex, savedRoleCheckCounts.size()).clear();
     }
 
     void restoreChanges(int savepointIndex, boolean wasReadOnly) {
         disableCatchUp("rolled back to a savepoint");
         releaseSavepoints(savepointIndex + 1, wasReadOnly);
         workspace = savedChanges.get(savepointIndex);
+        while (roleChecks.size() > savedRoleCheckCounts.get(savepointIndex)) {
+            roleChecks.pollLastEntry();
+        }
     }
 
     public void commitChanges() {
