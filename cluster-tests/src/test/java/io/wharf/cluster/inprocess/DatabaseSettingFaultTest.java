@@ -1,6 +1,7 @@
 package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
@@ -61,6 +62,26 @@ class DatabaseSettingFaultTest extends InProcessCluster {
         assertOutcomeUnknown(SET_RETENTIONS);
         executeString(otherNode, "");
         waitUntilAsserted(() -> assertThat(readRetentionDays()).containsExactly(1L, 1L));
+    }
+
+    @Test
+    void successImpliesAppliedSettingsAfterAnySingleFault() {
+        long days = 0;
+        for (String key : List.of(POLICY_KEY, firstRootKey)) {
+            for (var fault : List.of(FaultyStore.LOSE_REQUEST, FaultyStore.LOSE_RESPONSE)) {
+                String sql = SET_RETENTIONS.replace("1 day", ++days + " days");
+                node.store.injectOnce(FaultyStore.Operation.WRITE, key, fault);
+                try {
+                    executeString(node, sql);
+                } catch (WharfException e) {
+                    assertThat(e.getSqlState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+                    // The retry runs beside the background recovery of the first attempt.
+                    executeString(node, sql);
+                }
+                assertThat(readRetentionDays()).containsExactly(days, days);
+                assertThat(catalog.readAccessPolicy().unappliedSettings()).isEmpty();
+            }
+        }
     }
 
     @Test
@@ -184,6 +205,26 @@ class DatabaseSettingFaultTest extends InProcessCluster {
         });
         executeString(node, "CREATE ROLE first; CREATE SCHEMA s");
         assertThat(catalog.readAccessPolicy().roles()).containsKeys("first", "second");
+    }
+
+    @Test
+    void pausedNodeDoesNotRepeatRoleChangeAfterManyOthersAndDrop() {
+        executeString(node, "CREATE ROLE member");
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> request.get());
+        node.store.injectOnce(FaultyStore.Operation.WRITE, POLICY_KEY, request -> {
+            executeString(otherNode, "ALTER ROLE member NOLOGIN");
+            for (int index = 0; index < 64; index++) {
+                executeString(otherNode, "CREATE ROLE other" + index);
+            }
+            otherNode.service.dropDatabase("a");
+            return request.get();
+        });
+        Throwable error = catchThrowable(() -> executeString(node, "ALTER ROLE member LOGIN; CREATE SCHEMA s"));
+        assertThat(catalog.findRole("member").orElseThrow().canLogin()).isFalse();
+        assertThat(error)
+                .isInstanceOfSatisfying(
+                        WharfException.class,
+                        e -> assertThat(e.getSqlState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN));
     }
 
     private void assertOutcomeUnknown(String sql) {
