@@ -9,6 +9,7 @@ read them. The fifth-last bulk `COPY` gave 40001 with a hint about changed keys.
 can only run again.
 
 **Fix.** A `COPY` keeps references to the uncommitted segments that it wrote, which retain no snapshot. Without its snapshot, it catches up by inserting those rows again, with their generated values.
+So does one that has its snapshot, if earlier statements have replaced their files of its table, or changed their rows of a table without a key.
 
 **Rejected.** Keeping every snapshot restores the unbounded heap. Moving each `COPY` to the newest snapshot at every release costs time in transactions that never conflict.
 

@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The rows that one statement wrote to one table: those in which {@code after} differs from {@code before}. Both have one base. */
 public record StatementChanges(Workspace before, Workspace after, long tableId) {
@@ -77,6 +80,18 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     /** Returns whether earlier statements have uncommitted rows in the table. */
     public boolean hasEarlierRows() {
         return !getView(before).listSegments(RowIdSpace.STAGED).isEmpty();
+    }
+
+    /** Returns whether earlier statements uploaded files for the table that {@code newBefore} lacks, so that all their keys count as changed. */
+    public boolean hasReplacedEarlierFiles(Workspace newBefore) {
+        return !listStagedFileKeys(newBefore).containsAll(listStagedFileKeys(before));
+    }
+
+    private Set<String> listStagedFileKeys(Workspace workspace) {
+        return getView(workspace).listSegments(RowIdSpace.STAGED).stream()
+                .flatMap(segment ->
+                        segment.getRows() instanceof StoredFile file ? Stream.of(file.getObjectKey()) : Stream.empty())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the snapshot of {@code after} with only the uncommitted rows in the table. */

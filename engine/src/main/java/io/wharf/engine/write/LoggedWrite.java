@@ -109,12 +109,14 @@ public final class LoggedWrite implements LoggedStatement {
                     SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
         }
         Write write = CommandQueries.findWrite(command);
-        if (rebound) {
+        if (copiedRows != null && (rebound || UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged))) {
             copiedRows = null;
-        } else if (run == null
-                && write != null
+        } else if (write != null
                 && copiedRows != null
-                && !UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged)) {
+                && (run == null
+                        || new StatementChanges(
+                                        run.before, run.after, write.table().id())
+                                .hasReplacedEarlierFiles(before))) {
             return reinsertRows(write, before, copiedRows);
         }
         // A small statement is quicker to run again, but must keep its generated values.
@@ -144,6 +146,9 @@ public final class LoggedWrite implements LoggedStatement {
             // A lookup evaluates expressions for rows that the statement may skip, so only a complete run reports an
             // error.
             statement.getCancellation().throwIfCancelled();
+            if (copiedRows != null && write.table().primaryKey().isEmpty()) {
+                return reinsertRows(write, before, copiedRows);
+            }
             return rerunStatement(
                     before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
         }
@@ -153,6 +158,7 @@ public final class LoggedWrite implements LoggedStatement {
 
     /** Returns {@code before} with {@code rows}, which the last run of {@code write} inserted. The outcome stays the same. */
     private Workspace reinsertRows(Write write, Workspace before, InsertedRows rows) {
+        statement.releaseSnapshot();
         statement.getReservation().resetUsage();
         try (ChangeApplier applier =
                 new ChangeApplier(write, before, statement.getReservation(), statement.getScope())) {
