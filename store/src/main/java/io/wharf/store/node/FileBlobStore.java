@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,10 @@ final class FileBlobStore implements BlobStore {
 
     /** Long enough for the chunks in flight to arrive, which would otherwise start the upload again. */
     private static final long REFUSED_UPLOAD_IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The objects without which no node starts, no lease moves and nothing is collected. They may use the reserve at any size. */
+    private static final Pattern METADATA_KEY_PATTERN =
+            Pattern.compile("(^|/)catalog/(?!write-probe|cache-usage/)|/root$");
 
     private static final class Upload {
         final Path file;
@@ -206,7 +211,11 @@ final class FileBlobStore implements BlobStore {
 
     @Override
     public boolean hasSpace(ByteString key) {
-        return key.toStringUtf8().contains("/checkpoints/") ? directory.hasSpaceForCheckpoints() : hasSpace();
+        String name = key.toStringUtf8();
+        if (METADATA_KEY_PATTERN.matcher(name).find()) {
+            return directory.hasSpaceForMetadata();
+        }
+        return name.contains("/checkpoints/") ? directory.hasSpaceForCheckpoints() : hasSpace();
     }
 
     /** Deletes the files of removed blobs and of uploads that have stopped. */

@@ -282,6 +282,14 @@ class StorageFaultTest extends StorageClusterFixture {
                 .isInstanceOf(StoreFullException.class);
         putObject(logKey, 40);
         putObject("metadata", 10_000);
+        for (String key :
+                List.of("catalog/bases/1", "catalog/access-policy", "restored/1/catalog/pins/1", "databases/1/root")) {
+            putObject(key, 100_000);
+        }
+        for (String key : List.of("databases/1/data/1", "catalog/write-probe", "catalog/cache-usage/1")) {
+            assertThatThrownBy(() -> store.putObject(key, createRandomContent(100_000)))
+                    .isInstanceOf(StoreFullException.class);
+        }
         verifyObjects();
     }
 
