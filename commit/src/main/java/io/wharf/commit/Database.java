@@ -188,6 +188,9 @@ public final class Database {
                         OwnerRequest.newBuilder().setRevokeUploads(revocation),
                         node.getOptions().responseTimeout())
                 .response();
+        if (response.getStatus() == Status.STORAGE_FULL) {
+            throw new WharfException(SqlState.DISK_FULL, "storage is too full for the log entry of a revocation");
+        }
         if (response.getStatus() != Status.OK) {
             throw ownerClient.createUnavailable("its owner answered a revocation with " + response.getStatus());
         }

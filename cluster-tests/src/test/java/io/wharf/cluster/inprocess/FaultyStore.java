@@ -3,6 +3,7 @@ package io.wharf.cluster.inprocess;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class FaultyStore implements ObjectStore {
     private final LongAdder requestCount = new LongAdder();
     private volatile Fault generalFault = Supplier::get;
     private volatile List<Duration> clockOffsets = List.of();
+    private volatile int maxLogEntryBytes = Integer.MAX_VALUE;
 
     FaultyStore(ObjectStore store) {
         this.store = store;
@@ -65,6 +67,11 @@ final class FaultyStore implements ObjectStore {
                         ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(offset)))
                 .map(epochMicros -> new ClockReading(epochMicros, epochMicros))
                 .toList();
+    }
+
+    /** Refuses larger log entries, as full storage does. */
+    void setMaxLogEntryBytes(int sizeBytes) {
+        maxLogEntryBytes = sizeBytes;
     }
 
     void injectOnce(Operation operation, String keyPart, Fault fault) {
@@ -135,6 +142,9 @@ final class FaultyStore implements ObjectStore {
 
     @Override
     public Optional<String> putObjectIfAbsent(String key, ByteString content) {
+        if (key.contains("/manifests/") && content.size() > maxLogEntryBytes) {
+            throw new StoreFullException(key);
+        }
         return runRequest(Operation.WRITE, key, () -> store.putObjectIfAbsent(key, content));
     }
 

@@ -15,6 +15,8 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.UploadLeases;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.table.proto.ObjectReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -220,16 +222,34 @@ final class LiveDatabaseCollector implements Collector {
         LogHead head = readHead(0, false);
         if (!listDeletableKeys(lastDeadVersion, head.revokedUploads().getShares(), pins)
                 .containsAll(listDeletableKeys(lastDeadVersion, shares, pins))) {
-            head = readHead(
-                    database.revokeUploads(
-                            RevokedUploads.newBuilder().setShares(shares).build()),
-                    false);
+            head = commitRevocation(
+                    RevokedUploads.newBuilder().setShares(shares).build(), pins);
         }
         unmarkSharedObjects(head);
         Set<String> keys =
                 listDeletableKeys(lastDeadVersion, head.revokedUploads().getShares(), pins);
         deleter.deleteObjects(List.copyOf(keys));
         keys.forEach(deadVersionsByKey::remove);
+    }
+
+    /**
+     * Returns a head that shows what has been revoked, which on full storage can differ from {@code revocation}. That accepts only
+     * small entries, and each revocation's entry repeats the kept versions of both uploads and shares.
+     */
+    private LogHead commitRevocation(RevokedUploads revocation, PinSet pins) {
+        try {
+            return readHead(database.revokeUploads(revocation), false);
+        } catch (WharfException failure) {
+            if (failure.getSqlState() != SqlState.DISK_FULL) {
+                throw failure;
+            }
+        }
+        RevokedUploads current = readHead(0, false).revokedUploads();
+        long lastDeadVersion = Math.min(Objects.requireNonNull(horizonRoot).floorVersion(), horizonVersion);
+        RevokedUploads shortening = pins.createShorteningRevocation(horizonVersion, current).toBuilder()
+                .setShares(pins.createShorteningRevocation(lastDeadVersion, current.getShares()))
+                .build();
+        return readHead(database.revokeUploads(shortening), false);
     }
 
     private Set<String> listDeletableKeys(long lastDeadVersion, RevokedUploads revokedShares, PinSet pins) {
@@ -310,7 +330,7 @@ final class LiveDatabaseCollector implements Collector {
         RevokedUploads alreadyRevoked = head.revokedUploads();
         if (Stream.concat(candidates.stream(), listedKeys.stream())
                 .anyMatch(key -> isRevoked(revocation, key) && !isRevoked(alreadyRevoked, key))) {
-            head = readHead(database.revokeUploads(revocation), false);
+            head = commitRevocation(revocation, pins);
             referencedObjects.updateCandidates(candidates, head.state());
         }
         boolean hasUndecidedUploads = false;
@@ -324,7 +344,7 @@ final class LiveDatabaseCollector implements Collector {
         long headVersion = head.getVersion();
         if (candidates.stream().anyMatch(key -> getKeyVersion(key) == headVersion)) {
             // Only a lease below the head can be revoked, so an idle database needs an entry. This one revokes nothing.
-            var _ = database.revokeUploads(RevokedUploads.getDefaultInstance());
+            var _ = commitRevocation(RevokedUploads.getDefaultInstance(), pins);
         }
         firstValidLeaseVersion = UploadLeases.getFirstValidVersion(revokedBeforeListing);
         referencedObjects.clearReleasedKeys();

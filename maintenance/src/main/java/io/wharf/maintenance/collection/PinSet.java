@@ -36,6 +36,12 @@ record PinSet(long standingVersion, NavigableSet<Long> heldVersions) {
         return standingVersion < endVersion || (heldVersion != null && heldVersion < endVersion);
     }
 
+    /** Like {@link #createRevocation}, but ends before the first held version that would lengthen the kept versions of {@code current}. */
+    RevokedUploads createShorteningRevocation(long headVersion, RevokedUploads current) {
+        Long firstNewVersion = heldVersions.ceiling(current.getHorizonVersion());
+        return createRevocation(firstNewVersion == null ? headVersion : Math.min(headVersion, firstNewVersion));
+    }
+
     /** Returns the upload leases below {@code headVersion} that no pin holds. */
     RevokedUploads createRevocation(long headVersion) {
         long horizonVersion = Math.min(headVersion, standingVersion);
