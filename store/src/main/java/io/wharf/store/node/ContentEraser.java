@@ -20,6 +20,10 @@ final class ContentEraser {
     private static final Logger LOG = LoggerFactory.getLogger(ContentEraser.class);
     private static final Duration PASS_INTERVAL = Duration.ofHours(11);
     private static final int MAX_COMPACTION_COUNT = 4;
+    private static final double MIN_GARBAGE_FRACTION = 0.1;
+
+    /** A disk that stays full spends at most a tenth of the time on reclamation. */
+    private static final int RECLAMATION_PERIOD_FACTOR = 10;
 
     private final NodeDirectory directory;
     private final RocksRowStore rows;
@@ -27,6 +31,8 @@ final class ContentEraser {
 
     /** Its modification time is the end of the last pass, so that restarts do not postpone the next. */
     private final Path markerFile;
+
+    private long nextReclamationNanos = System.nanoTime();
 
     ContentEraser(NodeDirectory directory, RocksRowStore rows, BooleanSupplier isNodeUp) {
         this.directory = directory;
@@ -36,7 +42,7 @@ final class ContentEraser {
     }
 
     /** Runs a pass if one is due, and deletes the corrupt records that the node has replaced. */
-    void eraseIfDue() throws IOException {
+    synchronized void eraseIfDue() throws IOException {
         if (isNodeUp.getAsBoolean() && isExpired(directory.getCorruptRecordsPath())) {
             NodeDirectory.deleteTree(directory.getCorruptRecordsPath());
         }
@@ -66,6 +72,43 @@ final class ContentEraser {
                 return;
             }
             blobFileFraction = Math.min(1, (lastOldIndex + 1.5) / blobFiles.size());
+        }
+    }
+
+    /**
+     * While the disk is below its reserve, frees the space of deleted content. RocksDB does so only after further writes, which
+     * such a disk refuses.
+     */
+    synchronized void reclaimSpaceIfFull() {
+        long startNanos = System.nanoTime();
+        if (directory.hasSpaceForBlobs() || startNanos - nextReclamationNanos < 0) {
+            return;
+        }
+        long maxBytes = directory.getMaxReclamationBytes();
+        // This compaction drops the blob files without live content, and counts the garbage in the others.
+        if (maxBytes > 0
+                && (rows.getContentTableBytes() <= maxBytes || rows.hasLiveContentWithin(maxBytes))
+                && rows.tryCompactContent(0)) {
+            rewriteOldestBlobFiles(directory.getMaxReclamationBytes() - rows.getContentTableBytes());
+        }
+        nextReclamationNanos = startNanos + RECLAMATION_PERIOD_FACTOR * (System.nanoTime() - startNanos);
+    }
+
+    private void rewriteOldestBlobFiles(long maxBytes) {
+        List<File> blobFiles = rows.listLiveFiles(".blob");
+        long totalBytes = sumSizes(blobFiles);
+        long garbageBytes = rows.getBlobGarbageBytes();
+        if (garbageBytes <= totalBytes * MIN_GARBAGE_FRACTION) {
+            return;
+        }
+        int fileCount = 0;
+        long fileBytes = 0;
+        for (File file : blobFiles) {
+            fileBytes += file.length();
+            fileCount += Math.min(fileBytes, totalBytes - garbageBytes) <= maxBytes ? 1 : 0;
+        }
+        if (fileCount > 0) {
+            var _ = rows.tryCompactContent(Math.min(1, (fileCount + 0.5) / blobFiles.size()));
         }
     }
 

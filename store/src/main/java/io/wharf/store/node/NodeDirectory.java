@@ -187,6 +187,11 @@ final class NodeDirectory {
         return getUsableBytes() - sizeBytes >= config.reservedBytes() / 4;
     }
 
+    /** Returns how much a compaction may write in order to free space. It leaves half of what metadata can still use. */
+    long getMaxReclamationBytes() {
+        return (getUsableBytes() - config.reservedBytes() / 16) / 2;
+    }
+
     boolean hasSpaceForBallots() {
         return getUsableBytes() >= config.reservedBytes() / 32;
     }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 /** One incarnation of a storage node: its open files and its threads. */
 final class NodeRuntime implements AutoCloseable {
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CONTENT_RECLAIM_INTERVAL = Duration.ofSeconds(10);
     private static final Duration SEQUENCE_SYNC_INTERVAL = Duration.ofSeconds(1);
 
     private interface DiskTask {
@@ -75,6 +76,7 @@ final class NodeRuntime implements AutoCloseable {
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
         ContentEraser eraser = new ContentEraser(directory, rows, tasks::isUp);
         startThread("erase", () -> repeatTask(config.scrubInterval(), eraser::eraseIfDue));
+        startThread("compact", () -> repeatTask(CONTENT_RECLAIM_INTERVAL, eraser::reclaimSpaceIfFull));
         startThread(
                 "sequence",
                 () -> repeatTask(SEQUENCE_SYNC_INTERVAL, () -> {

@@ -245,6 +245,38 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         }
     }
 
+    long getContentTableBytes() {
+        return getContentProperty("rocksdb.live-sst-files-size");
+    }
+
+    /** Returns the deleted content in blob files, as far as compactions have found it. */
+    long getBlobGarbageBytes() {
+        return getContentProperty("rocksdb.live-blob-file-garbage-size");
+    }
+
+    private long getContentProperty(String name) {
+        try {
+            return database.getLongProperty(contentFamily, name);
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    /** Returns whether the live content takes at most {@code maxBytes}. It stops reading above that. */
+    boolean hasLiveContentWithin(long maxBytes) {
+        long sizeBytes = 0;
+        try (ReadOptions options = new ReadOptions().setFillCache(false);
+                RocksIterator iterator = database.newIterator(contentFamily, options)) {
+            for (iterator.seekToFirst(); iterator.isValid() && sizeBytes <= maxBytes; iterator.next()) {
+                sizeBytes += (long) iterator.key().length + iterator.value().length;
+            }
+            iterator.status();
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+        return sizeBytes <= maxBytes;
+    }
+
     void cancelCompactions() {
         if (compactionOptions.isOwningHandle()) {
             compactionOptions.setCanceled(true);

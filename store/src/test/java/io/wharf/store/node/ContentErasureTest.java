@@ -57,6 +57,33 @@ class ContentErasureTest extends StorageClusterFixture {
     }
 
     @Test
+    void fullNodeFreesTheSpaceOfDeletedLogEntries() throws IOException {
+        for (int slot = 0; slot < 36; slot++) {
+            store.putObject("deleted/%020d".formatted(slot), ByteString.copyFrom(new byte[1_000_000]));
+            // Each blob file keeps some live content.
+            putObject("kept/%020d".formatted(slot), 10_000);
+        }
+        AWAIT.until(() -> sumBlobFileBytes() > 15_000_000);
+        cluster.stopNode(0);
+        cluster.startNode(cluster.getConfig(0)
+                .withReservedBytes(2 * Files.getFileStore(directory).getUsableSpace()));
+        cluster.awaitUp(0);
+
+        IntStream.range(0, 36).forEach(slot -> store.deleteObject("deleted/%020d".formatted(slot)));
+
+        AWAIT.untilAsserted(() -> assertThat(sumBlobFileBytes()).isLessThan(1_000_000));
+        cluster.stopNode(1);
+        verifyObjects();
+    }
+
+    private long sumBlobFileBytes() throws IOException {
+        return listFiles(0, "records").stream()
+                .filter(file -> file.toString().endsWith(".blob"))
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
+    @Test
     void deletesCorruptRecordsAfterHalfADay() throws IOException {
         cluster.stopNode(0);
         Files.writeString(getNodePath(0).resolve("records/CURRENT"), "corrupt");
