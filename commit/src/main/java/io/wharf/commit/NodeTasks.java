@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** A node's periodic work. Each task has a thread of its own, which neither user load nor another task can occupy. */
 final class NodeTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
-    private static final int TASK_COUNT = 6;
+    private static final int TASK_COUNT = 7;
 
     private final Catalog catalog;
     private final NodeServices node;
@@ -52,6 +52,7 @@ final class NodeTasks implements AutoCloseable {
                 () -> node.environment()
                         .clock()
                         .sampleStorage(node.environment().store()));
+        scheduleTask("space probe", interval.multipliedBy(2), node.membership().getWriteProbe()::probeSpace);
         // The next three tasks never block, so they share the last thread.
         scheduleTask("lease offers", interval, leaseTransfers::offerDeclinedLeases);
         scheduleTask("pin publication", interval.multipliedBy(4), node.replicas()::refreshPins);

@@ -7,6 +7,7 @@ import io.wharf.catalog.Lease;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
+import io.wharf.store.StoreFullException;
 import io.wharf.table.Workspace;
 import io.wharf.table.proto.TransactionChanges;
 import java.time.Duration;
@@ -175,6 +176,21 @@ class CommitOrderTest extends InProcessCluster {
         modest.putCounter(-1, 1);
         modest.compactTable();
         flooding.putCounter(-2, 1);
+    }
+
+    @Test
+    void reportsFullStorageAsTheCauseOfAFullTail() {
+        setMaxTailBytes(1 << 10);
+        InProcessNode node = startNode("dev-0");
+        CounterTable table = node.createCounters("small");
+        node.store.injectAlways(FaultyStore.Operation.WRITE, "write-probe", _ -> {
+            throw new StoreFullException("injected");
+        });
+        table.putRange(0, 500, 1);
+        waitUntilAsserted(() -> assertFailsWith(SqlState.DISK_FULL, () -> table.putCounter(-1, 1)));
+
+        node.store.clearFaults();
+        waitUntilAsserted(() -> assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> table.putCounter(-1, 1)));
     }
 
     @Test

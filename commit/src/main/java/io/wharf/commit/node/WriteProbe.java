@@ -2,6 +2,7 @@ package io.wharf.commit.node;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
+import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
@@ -11,7 +12,7 @@ import java.util.OptionalLong;
 /**
  * Tells a slow node from slow storage. An owner whose commits are slow times a write of one fixed object, and reports
  * the time in its ping responses. Its watcher times the same write, and takes over only if that is several times faster.
- * Thread-safe.
+ * The same write tells full storage from an overload. Thread-safe.
  */
 public final class WriteProbe {
     private static final String KEY = "catalog/write-probe";
@@ -28,6 +29,8 @@ public final class WriteProbe {
 
     private final ObjectStore store;
     private final Ticker ticker;
+    private volatile boolean hasRefusedWrite;
+    private volatile boolean storageFull;
     private volatile long minHeartbeatNanos = Duration.ofHours(1).toNanos();
 
     // Guarded by this.
@@ -74,6 +77,27 @@ public final class WriteProbe {
                 probeNanos = 0;
             } finally {
                 finishProbe(probeNanos);
+            }
+        }
+    }
+
+    /** Returns the refusal of a write that waits for a flush or a checkpoint: 53100 if storage is known to be full, and otherwise 53000. */
+    public OwnerResponse createBacklogRefusal(String reason) {
+        hasRefusedWrite = true;
+        return storageFull
+                ? Responses.createResponse(OwnerResponse.Status.STORAGE_FULL, "storage is full, and " + reason)
+                : Responses.createResponse(OwnerResponse.Status.OVERLOADED, reason);
+    }
+
+    /** Probes whether storage is full after a {@link #createBacklogRefusal}, and then for as long as it is. */
+    public void probeSpace() {
+        if (hasRefusedWrite || storageFull) {
+            hasRefusedWrite = false;
+            try {
+                store.putObject(KEY, CONTENT);
+                storageFull = false;
+            } catch (StoreFullException _) {
+                storageFull = true;
             }
         }
     }

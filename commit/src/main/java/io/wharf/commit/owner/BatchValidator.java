@@ -194,12 +194,10 @@ final class BatchValidator {
             }
             OwnerRequest request = pending.request();
             if (refusedGroups.test(request.getGroupName()) && (!hasUploads || tailBytes > maxTailBytes * 3 / 2)) {
-                return Responses.createResponse(
-                        Status.OVERLOADED, "%d bytes of rows wait to be flushed".formatted(tailBytes));
+                return nodeTailLimit.createRefusal("%d bytes of rows wait to be flushed".formatted(tailBytes));
             }
             return nodeTailLimit.refusesWrite(request.getDatabaseId(), request.getGroupName(), hasUploads)
-                    ? Responses.createResponse(
-                            Status.OVERLOADED,
+                    ? nodeTailLimit.createRefusal(
                             "%d bytes of rows wait to be flushed on its owner".formatted(nodeTailLimit.getTotalBytes()))
                     : null;
         }

@@ -1,5 +1,7 @@
 package io.wharf.commit.owner;
 
+import io.wharf.commit.node.WriteProbe;
+import io.wharf.commit.proto.OwnerResponse;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,11 +11,17 @@ import java.util.Map;
  */
 final class NodeTailLimit {
     private final long maxTailBytes;
+    private final WriteProbe writeProbe;
     private final Map<String, GroupShares> sharesByDatabaseId = new HashMap<>();
     private long totalBytes;
 
-    NodeTailLimit(long maxTailBytes) {
+    NodeTailLimit(long maxTailBytes, WriteProbe writeProbe) {
         this.maxTailBytes = maxTailBytes;
+        this.writeProbe = writeProbe;
+    }
+
+    OwnerResponse createRefusal(String reason) {
+        return writeProbe.createBacklogRefusal(reason);
     }
 
     synchronized void recordTailBytes(String databaseId, long tailBytes) {

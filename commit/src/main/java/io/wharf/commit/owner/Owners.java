@@ -56,7 +56,7 @@ public final class Owners {
         this.prefetcher = prefetcher;
         this.environment = environment;
         this.executor = executor;
-        this.nodeTailLimit = new NodeTailLimit(environment.options().maxTailBytes());
+        this.nodeTailLimit = new NodeTailLimit(environment.options().maxTailBytes(), membership.getWriteProbe());
     }
 
     /** Stops the owners whose lease has moved, and starts a takeover for each new lease. It does not block. */
@@ -122,7 +122,9 @@ public final class Owners {
         if (pending.changes().getWritesCount() > 0 && !owner.getCheckpoints().tryAdmitWrite(pending)) {
             // Flushes, TRUNCATE and DROP continue, because they make the next checkpoint smaller.
             pending.response()
-                    .complete(Responses.createResponse(Status.OVERLOADED, "the database's log waits for a checkpoint"));
+                    .complete(membership
+                            .getWriteProbe()
+                            .createBacklogRefusal("the database's log waits for a checkpoint"));
         } else if (pending.uploads().isEmpty()) {
             loop.submitRequest(pending);
         } else {
