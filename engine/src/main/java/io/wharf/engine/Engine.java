@@ -17,6 +17,7 @@ import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.session.NodeServices;
+import io.wharf.engine.session.RedactingExecutor;
 import io.wharf.engine.session.Session;
 import io.wharf.engine.session.SessionCanceller;
 import io.wharf.engine.session.SessionRegistry;
@@ -60,15 +61,16 @@ public final class Engine implements SqlService, AutoCloseable {
         timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("statement-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
+        QueryExecutor redactingExecutor = new RedactingExecutor(executor);
         SessionRegistry sessions = new SessionRegistry();
         services = new NodeServices(
                 options.nodeId(),
                 options.groupName(),
                 catalog,
                 commitService,
-                executor,
+                redactingExecutor,
                 writeSplitter,
-                new StatementCache(executor),
+                new StatementCache(redactingExecutor),
                 new WriteAdmission(options.writeLimits()),
                 new SessionMemory(options.sessionLimits()),
                 new PolicyCache(new PolicyCommitter(catalog, commitService)),

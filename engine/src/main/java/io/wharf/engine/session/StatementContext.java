@@ -11,6 +11,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.access.RedactedErrors;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.settings.Settings;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class StatementContext implements SessionContext {
     private @Nullable SchemaCatalog lastCatalog;
     private volatile List<String> boundSearchPath;
     private volatile boolean settingsFrozen;
+    private volatile BooleanSupplier canReadViewSources = () -> true;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
         this.cancellation = cancellation;
@@ -64,6 +67,17 @@ final class StatementContext implements SessionContext {
 
     void setBoundSearchPath(List<String> searchPath) {
         boundSearchPath = searchPath;
+    }
+
+    void setViewSourceCheck(BooleanSupplier check) {
+        canReadViewSources = check;
+    }
+
+    /** Returns {@code error} of a running query, without its values if they may be of a row that a view hides from the user. */
+    WharfException redactError(WharfException error) {
+        return RedactedErrors.mayShowValue(error) && !canReadViewSources.getAsBoolean()
+                ? RedactedErrors.removeValues(error)
+                : error;
     }
 
     /** Hides from a later run what was set after the statement started. */
@@ -180,7 +194,7 @@ final class StatementContext implements SessionContext {
     }
 
     @Override
-    public synchronized void changeSetting(String name, String value, boolean transactionLocal) {
+    public synchronized void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
         session.changeSetting(Settings.getSetting(name), value, transactionLocal);
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
@@ -150,6 +151,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
         });
         pastTables = plan.getBoundStatement().pastTables();
         checkPrivileges(plan, catalog);
+        if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
+            context.setViewSourceCheck(
+                    () -> session.access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
+        }
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
             plan.getQueries().checkConstants(context);
             return plan;
@@ -190,6 +195,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
             lastEditUser = session.access.getPrincipal();
         }
         return change.orElse(null);
+    }
+
+    @Override
+    public WharfException redactError(WharfException error) {
+        return context.redactError(error);
     }
 
     @Override

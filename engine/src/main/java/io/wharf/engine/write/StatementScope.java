@@ -1,6 +1,7 @@
 package io.wharf.engine.write;
 
 import io.wharf.common.Cancellation;
+import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
@@ -28,6 +29,9 @@ public interface StatementScope {
 
     /** Returns the state of a past version that the last {@link #bindPlan} has resolved. */
     DatabaseState getPastState(long version);
+
+    /** Returns {@code error} of a query on another node, without the values that a view may hide from the user. */
+    WharfException redactError(WharfException error);
 
     String getText();
 

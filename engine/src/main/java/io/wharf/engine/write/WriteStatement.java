@@ -298,7 +298,7 @@ public final class WriteStatement {
                 // A stage can compute a value for a row that a later join removes, so only an undivided run reports a
                 // data exception.
                 if (!e.getSqlState().isDataException()) {
-                    throw e;
+                    throw scope.redactError(e);
                 }
                 reservation.resetUsage();
             }
