@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -19,6 +20,7 @@ import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -172,9 +174,20 @@ final class InsertBinder {
                 .filter(index -> table.columns().get(index).notNull()
                         && !table.primaryKey().contains(index))
                 .forEach(index -> violations.put(index, new Expression.IsNull(proposedRow.get(index))));
-        List<Expression> mustInsert = Stream.concat(
-                        table.checks().isEmpty() ? Stream.of(isNew) : Stream.of(isNew, failsCheck),
-                        violations.values().stream())
+        // PostgreSQL also computes each value of a conflicting row. These tests are false unless they raise an error.
+        List<Expression> errorTests = new ArrayList<>();
+        for (int index = 0; index < oldRow.size(); index++) {
+            if (!table.primaryKey().contains(index)
+                    && mayBeComputed(source, source.outputs().get(index))) {
+                errorTests.add(new Expression.Comparison(
+                        ComparisonOperator.GREATER, new Expression.IsNull(proposedRow.get(index)), Expressions.TRUE));
+            }
+        }
+        if (!table.checks().isEmpty()) {
+            errorTests.add(failsCheck);
+        }
+        List<Expression> mustInsert = Streams.concat(
+                        Stream.of(isNew), errorTests.stream(), violations.values().stream())
                 .toList();
         WriteKeys keys = new WriteKeys(
                 KeyAnalysis.selectPrimaryKey(table, proposedRow), KeyAnalysis.selectPrimaryKey(table, oldRow), true);
@@ -203,8 +216,8 @@ final class InsertBinder {
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
         List<Expression.When> decisions = new ArrayList<>();
         decisions.add(new Expression.When(Comparisons.combineAlternatives(mustInsert), Expressions.TRUE));
-        if (!table.checks().isEmpty()) {
-            decisions.add(new Expression.When(failsCheck, Expressions.FALSE));
+        if (!errorTests.isEmpty()) {
+            decisions.add(new Expression.When(Comparisons.combineAlternatives(errorTests), Expressions.FALSE));
         }
         if (onConflict.where() == null) {
             rows = SelectBinder.createFilter(rows, WriteTarget.selectValue(decisions, Expressions.TRUE));
@@ -236,6 +249,25 @@ final class InsertBinder {
                 guardReturning(writesRow, target.projectChange(change, returning, outer, namespace -> namespace, null)),
                 keepsKey ? keys : null,
                 keepsKey);
+    }
+
+    /** Returns whether a projection in {@code plan} may compute its {@code output}, which an executor skips for a row that it does not need. */
+    private static boolean mayBeComputed(Plan plan, Symbol output) {
+        return switch (plan) {
+            case Plan.Project project ->
+                switch (project.assignments()
+                        .get(project.outputs().indexOf(output))
+                        .expression()) {
+                    case Expression.Column(Symbol symbol) ->
+                        !project.input().outputs().contains(symbol) || mayBeComputed(project.input(), symbol);
+                    case Expression.Constant _, Expression.Parameter _ -> false;
+                    default -> true;
+                };
+            case Plan.SetOperation _, Plan.CommonTableScan _ -> true;
+            default ->
+                Plans.getInputs(plan).stream()
+                        .anyMatch(input -> input.outputs().contains(output) && mayBeComputed(input, output));
+        };
     }
 
     private static BoundQuery guardReturning(Expression writesRow, BoundQuery changes) {
