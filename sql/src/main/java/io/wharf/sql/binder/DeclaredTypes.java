@@ -38,6 +38,7 @@ final class DeclaredTypes {
                                         == TypeKind.CHAR
                         ? symbol.type()
                         : Coercions.removeModifiers(symbol.type()))
+                .map(context.getTextForms()::getStoredType)
                 .toList();
     }
 
