@@ -10,9 +10,15 @@
 
 A model-run tester of the fix found the same error above a filter, in subquery expressions and with `LATERAL`, and that it could show a value that an outer view hides. The rewrite covers those too.
 
-**Limit.** A query that has produced a batch cannot run again, and still fails. So does an expression on the nullable side of an outer join that is not NULL for NULL operands, one that a lateral subquery reads, and one in a `WITH` query that is used twice.
-The error can then still show such a value.
+The second run also moves columns above `UNION ALL`, the nullable side of an outer join and the scans of a `WITH` query. Where a sort, a grouping, a `UNION` or a lateral subquery
+reads the column, `GuardPushdown` applies the conditions that cannot fail below it. A data exception of the local executor leads to the same runs.
 
-**Cost.** A join with such a column and a true data exception runs twice before it fails.
+A query that has produced a batch cannot run again. So a column that only passes joins and filters on its way to the result is always computed late. That changes no condition,
+and costs one evaluation for each row of the result. Skipping the returned rows in a second run was rejected, since the order of a parallel join varies.
 
-**Tests.** `late_projections.sql` of `DifferentialTest`. `LateProjectionTest` shows the limit, and is expected to fail.
+**Limit.** The error remains if a sort, a grouping, a `UNION`, a `LIMIT` or a subquery comes between the column and the join that removes the row, and if a condition or an aggregate reads the column
+after the query has produced a batch. It [shows no hidden value](bug-error-shows-hidden-value.md).
+
+**Cost.** Copying a million rows joined with a small table's numeric quotient took 1.1 s instead of 0.55 s. A query with such a column and a true data exception runs up to three times before it fails. Some queries succeed that fail in PostgreSQL, which computes all columns of a materialized `WITH` query.
+
+**Tests.** `late_projections.sql` of `DifferentialTest`, and `LateProjectionTest`, whose `ignoresErrorOfRemovedRowInAggregateAfterOtherRows` is expected to fail.

@@ -38,3 +38,9 @@ a rewritten outer join no longer used a key in WHERE (`QuadraticPlanTest.outerJo
 A model-run tester of the fixes found that such an EXISTS over a view with a scalar subquery in a CASE no longer finished. Our check
 of that subquery's row count called DuckDB's `error`, which is volatile, so DuckDB ran the new aggregation once for each outer row.
 The check is now a Java function.
+
+## A selective EXISTS above a large join (open)
+
+A model-run tester found that `a JOIN b USING (k) WHERE EXISTS (... f.id = a.id)` computes the whole join before the `EXISTS`. With `a.id IN (SELECT ...)` it is fast.
+No fix was tried: applying every `EXISTS` first would run it for all rows of a large table that a selective join reduces.
+`QueryKnownIssuesTest.appliesSelectiveExistsBeforeLargeJoin` is expected to fail.

@@ -26,3 +26,29 @@ SELECT (SELECT sum(amount) FROM typed JOIN attributes USING (attribute_id) WHERE
 SELECT attribute_id, (SELECT sum(amount) FROM typed WHERE attribute_id = a.attribute_id) FROM attributes a WHERE is_number;
 SELECT sum(amount) FROM typed t, LATERAL (SELECT FROM attributes WHERE is_number AND attribute_id = t.attribute_id) a;
 SELECT sum(CASE WHEN id % 2 = 0 THEN amount END) FROM typed;
+-- Unions.
+CREATE VIEW appended AS SELECT id, attribute_id, amount FROM typed UNION ALL SELECT 0, 0, 7 UNION ALL SELECT -id, attribute_id, ratio FROM typed;
+SELECT count(*), sum(amount) FROM appended WHERE id % 2 = 0;
+SELECT count(*), sum(amount) FROM appended JOIN attributes USING (attribute_id) WHERE attribute_id % 2 = 0;
+SELECT id, amount FROM appended WHERE id % 50 = 0;
+SELECT sum(amount) FROM appended WHERE id % 3 = 0;
+SELECT count(*), sum(amount) FROM (SELECT id, amount FROM typed UNION SELECT id, ratio FROM typed) u WHERE id % 2 = 0;
+SELECT max(ratio) FROM (SELECT i, 100 / i AS ratio FROM generate_series(0, 9) i UNION ALL SELECT 1, 1) r WHERE i % 5 <> 0;
+-- A condition on a grouping key, or above a sort.
+SELECT sum(amount) FROM (SELECT DISTINCT attribute_id, amount FROM typed) d WHERE attribute_id % 2 = 0;
+SELECT * FROM (SELECT attribute_id, sum(amount) FROM typed GROUP BY 1) g WHERE attribute_id % 2 = 0;
+SELECT sum(amount) FROM (SELECT * FROM typed ORDER BY amount) s WHERE id % 2 = 0;
+-- A lateral subquery reads or defines the column.
+SELECT count(*) FROM typed t, LATERAL (SELECT z FROM generate_series(t.amount, 10) z) l WHERE id % 2 = 0;
+SELECT sum(next_amount) FROM typed t, LATERAL (SELECT amount + 1 AS next_amount) l, attributes a WHERE a.attribute_id = t.attribute_id AND is_number;
+SELECT id, amount FROM facts f, LATERAL (SELECT content::int AS amount) l, attributes a WHERE a.attribute_id = f.attribute_id AND is_number AND id < 20;
+SELECT count(*) FROM (SELECT i, 4 / i AS ratio FROM generate_series(0, 2) i) r, LATERAL (SELECT z FROM generate_series(1, r.ratio) z) l WHERE EXISTS (SELECT FROM generate_series(1, 9) k WHERE k = i);
+-- A WITH query that is used twice.
+WITH w AS NOT MATERIALIZED (SELECT * FROM typed) SELECT sum(x.amount + y.ratio) FROM w x JOIN w y USING (id) JOIN attributes a ON a.attribute_id = x.attribute_id AND is_number;
+WITH w AS (SELECT * FROM listed) SELECT sum(x.amount + y.ratio) FROM w x JOIN w y USING (id);
+WITH RECURSIVE r AS (SELECT amount FROM listed WHERE id < 5 UNION ALL SELECT amount + 2 FROM r WHERE amount < 9) SELECT sum(amount) FROM r;
+-- The nullable side of an outer join.
+CREATE VIEW defaulted AS SELECT id, attribute_id, coalesce(content::int, 7) AS amount FROM facts;
+SELECT a.attribute_id, count(amount), sum(amount) FROM attributes a LEFT JOIN defaulted d ON d.attribute_id = a.attribute_id AND id % 2 = 0 GROUP BY 1;
+SELECT a.attribute_id, amount FROM attributes a LEFT JOIN defaulted d ON d.id = a.attribute_id AND id % 2 = 0;
+SELECT a.attribute_id, id, share FROM attributes a FULL JOIN (SELECT id, coalesce(8 / nullif(divisor, 0), 7) AS share FROM facts WHERE id < 9) s ON id = a.attribute_id;

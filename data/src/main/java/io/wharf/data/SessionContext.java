@@ -26,8 +26,8 @@ public interface SessionContext {
     @Nullable
     String findSetting(String name);
 
-    /** Changes a setting as {@code set_config} does. */
-    void changeSetting(String name, String value, boolean transactionLocal);
+    /** Changes a setting as {@code set_config} does. A null {@code value} resets it. */
+    void changeSetting(String name, @Nullable String value, boolean transactionLocal);
 
     /** Cancels the statement of a session on any node, or ends the session. Returns false if there is no such session. */
     default boolean cancelBackend(int processId, boolean disconnect) {

@@ -34,19 +34,18 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "division by zero")
-    void filterGuardsComputedColumnBelowUnion() throws SQLException {
-        assertThat(queryValue("""
-                SELECT max(ratio) FROM (SELECT i, 100 / i AS ratio FROM generate_series(0, 9) i UNION ALL SELECT 1, 1) r WHERE i % 5 <> 0""")).isEqualTo("100");
+    @KnownIssue(failurePattern = "but was: \"a\\|\"")
+    void formatsTrailingSpacesOfNullIfWithChar() throws SQLException {
+        assertThat(queryValue("SELECT concat(nullif('a '::varchar, 'b'::char(2)), '|')"))
+                .isEqualTo("a |");
     }
 
     @Test
-    @KnownIssue(failurePattern = "division by zero")
-    void filterGuardsColumnThatALateralSubqueryReads() throws SQLException {
-        assertThat(queryValue("""
-                SELECT count(*) FROM (SELECT i, 4 / i AS ratio FROM generate_series(0, 2) i) r,
-                    LATERAL (SELECT z FROM generate_series(1, r.ratio) z) l
-                WHERE EXISTS (SELECT FROM generate_series(1, 9) k WHERE k = i)""")).isEqualTo("6");
+    @KnownIssue(failurePattern = "but was: null")
+    void subqueryReadsSettingThatOuterQueryChanges() throws SQLException {
+        assertThat(queryValue(
+                        "SELECT set_config('job.name', 'a', false) || (SELECT current_setting('job.name', true))"))
+                .isEqualTo("aa");
     }
 
     @Test
@@ -80,6 +79,14 @@ class QueryKnownIssuesTest {
         assertThat(queryValue("""
                 SELECT count(*) FROM generate_series(0, 20000000) a LEFT JOIN generate_series(0, 1) b ON a = b
                 WHERE b = 0 OR 'key' || a IN (%s)""".formatted(items), Duration.ofSeconds(10))).isEqualTo("10001");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "statement timeout|allocate|memory")
+    void appliesSelectiveExistsBeforeLargeJoin() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a % 2 = b % 2
+                WHERE EXISTS (SELECT FROM generate_series(1, 2) f WHERE f = a)""", Duration.ofSeconds(3))).isEqualTo("1000000");
     }
 
     private static String queryValue(String sql) throws SQLException {

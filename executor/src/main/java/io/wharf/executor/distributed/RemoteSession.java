@@ -84,7 +84,7 @@ final class RemoteSession implements SessionContext {
     }
 
     @Override
-    public void changeSetting(String name, String value, boolean transactionLocal) {
+    public void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
         throw createUnavailable(name);
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.executor.local;
 
+import io.wharf.executor.rewrite.SideEffectColumns;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -42,7 +43,8 @@ public final class LiveSymbols {
                 if (!assignment.expression().equals(new Expression.Column(assignment.symbol()))) {
                     definitions.put(assignment.symbol(), assignment.expression());
                 }
-                if (Expressions.getVolatility(assignment.expression()) == Volatility.VOLATILE) {
+                if (Expressions.getVolatility(assignment.expression()) == Volatility.VOLATILE
+                        || SideEffectColumns.hasSideEffect(assignment.expression())) {
                     required.add(assignment.symbol());
                 }
             }

@@ -1,10 +1,7 @@
 package io.wharf.executor.planner;
 
-import com.google.common.reflect.Reflection;
-import io.wharf.data.SessionContext;
 import io.wharf.executor.ExecutionContext;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import java.lang.reflect.InvocationTargetException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -43,17 +40,11 @@ final class CounterReplay {
     }
 
     private static ExecutionContext replaceCounters(ExecutionContext context, LongUnaryOperator takeNumber) {
-        SessionContext session = Reflection.newProxy(SessionContext.class, (_, method, arguments) -> {
+        return SessionProxies.interceptCalls(context, (method, arguments) -> {
             if (method.getName().equals("takeCounterNumber") && arguments[0] instanceof Long counterId) {
                 return takeNumber.applyAsLong(counterId);
             }
-            try {
-                return method.invoke(context.session(), arguments);
-            } catch (InvocationTargetException failure) {
-                throw failure.getTargetException();
-            }
+            return SessionProxies.forwardCall(context, method, arguments);
         });
-        return new ExecutionContext(
-                context.snapshot(), context.parameters(), context.inputs(), session, context.cancellation());
     }
 }

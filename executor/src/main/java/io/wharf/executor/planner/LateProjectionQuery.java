@@ -8,6 +8,7 @@ import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.rewrite.LateProjections;
+import io.wharf.executor.rewrite.SideEffectColumns;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,25 +16,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * DuckDB computes a subquery's columns before a join, also for rows that the join removes. After a data exception that precedes
  * the first row, the query runs again with {@link LateProjections}. That plan is not the default, since it computes a column for
- * each match.
+ * each match. A query cannot run again once it has returned rows, so the columns of a streamed result are always computed late.
  */
 final class LateProjectionQuery implements PreparedQuery {
     private final QueryExecutor executor;
     private final Plan plan;
     private final PreparedQuery query;
+    private final boolean mayChangeSettings;
 
     LateProjectionQuery(QueryExecutor executor, Plan plan) {
         this.executor = executor;
         this.plan = plan;
-        this.query = executor.prepareQuery(plan);
+        this.mayChangeSettings = SideEffectColumns.hasSideEffect(plan);
+        this.query = executor.prepareQuery(LateProjections.rewriteResultColumns(plan));
     }
 
     @Override
     public RowStream execute(ExecutionContext context) {
+        SettingReplay settings = new SettingReplay();
         try {
-            return new RestartingStream(query.execute(context), context);
+            return new RestartingStream(
+                    query.execute(mayChangeSettings ? settings.recordChanges(context) : context),
+                    settings.hideChanges(context));
         } catch (WharfException e) {
-            return prepareLateQuery(e).execute(context);
+            return prepareLateQuery(e).execute(settings.hideChanges(context));
         }
     }
 

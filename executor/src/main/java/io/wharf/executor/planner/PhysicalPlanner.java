@@ -11,6 +11,8 @@ import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.bulk.KeyJoinQuery;
 import io.wharf.executor.local.LocalExecutor;
 import io.wharf.executor.rewrite.OrderedJoins;
+import io.wharf.executor.rewrite.SettingCalls;
+import io.wharf.executor.rewrite.SideEffectColumns;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFile;
@@ -63,7 +65,8 @@ public final class PhysicalPlanner implements QueryExecutor {
     }
 
     @Override
-    public PreparedQuery prepareQuery(Plan plan) {
+    public PreparedQuery prepareQuery(Plan original) {
+        Plan plan = SettingCalls.rewritePlan(SideEffectColumns.applyLimitsFirst(original));
         return createQuery(plan, keyJoins == null ? null : keyJoins.compileKeyJoin(plan, withoutColumnCache(general)));
     }
 
@@ -92,7 +95,8 @@ public final class PhysicalPlanner implements QueryExecutor {
                 plan,
                 bulkPlan,
                 localPlan,
-                Suppliers.memoize(() -> new LateProjectionQuery(general, OrderedJoins.lowerJoins(plan))),
+                Suppliers.memoize(() ->
+                        new LateProjectionQuery(general, SideEffectColumns.rewritePlan(OrderedJoins.lowerJoins(plan)))),
                 usesColumnCache ? local.createUsageRecorder(plan) : null,
                 isAnalytic && usesColumnCache && localPlan != null
                         ? analyticStatistics.get(plan)

@@ -109,7 +109,7 @@ public final class EvaluationBarriers {
         return new Plan.Filter(input, condition);
     }
 
-    private static Map<Symbol, Expression> indexDefinitions(Plan.Project project) {
+    static Map<Symbol, Expression> indexDefinitions(Plan.Project project) {
         Map<Symbol, Expression> definitions = new HashMap<>();
         project.assignments().forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
         return definitions;
@@ -401,7 +401,7 @@ public final class EvaluationBarriers {
         return !exposedSymbols.isEmpty() && !Collections.disjoint(exposedSymbols, plan.outputs());
     }
 
-    private static boolean isLocalTo(Expression conjunct, Plan plan) {
+    static boolean isLocalTo(Expression conjunct, Plan plan) {
         return Expressions.isRepeatable(conjunct)
                 && plan.outputs().containsAll(Expressions.getReferencedSymbols(conjunct));
     }

@@ -1,38 +1,89 @@
 package io.wharf.executor.rewrite;
 
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.executor.local.LiveSymbols;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Moves the computed columns that can reject their input above joins and filters, where PostgreSQL evaluates them. */
 public final class LateProjections {
     /** Bounds the growth of nested definitions, which are substituted into each other. */
-    private static final int MAX_DEFERRED_NODE_COUNT = 200;
+    static final int MAX_DEFERRED_NODE_COUNT = 200;
+
+    private static final int FIRST_SYMBOL_ID = 1 << 24;
+    private static final Set<TypeKind> EARLY_OPERAND_KINDS = Set.of(TypeKind.TEXT, TypeKind.JSON, TypeKind.JSONB);
 
     /** {@code rows} has the operands of {@code definitions} instead of their symbols. */
-    private record Deferred(Plan rows, Map<Symbol, Expression> definitions) {}
+    private record Deferred(Plan rows, Map<Symbol, Expression> definitions) {
+        Expression getValue(Symbol symbol) {
+            return definitions.getOrDefault(symbol, new Expression.Column(symbol));
+        }
+    }
 
+    /** {@code outputs} are the original outputs of a common table. */
+    private record DeferredTable(Deferred query, List<Symbol> outputs) {}
+
+    private final boolean movesOnlyResultColumns;
+    /** Excludes the unread columns of a plan that may succeed without moving them. */
+    private final Predicate<Symbol> isCandidate;
+
+    /** The symbols that must be computed where they are defined. A node adds to them before its inputs are visited. */
+    private final Set<Symbol> pinnedSymbols = new HashSet<>();
+
+    private final Map<Integer, DeferredTable> tablesById = new HashMap<>();
+    private int nextSymbolId = FIRST_SYMBOL_ID;
     private boolean skipsRows;
 
-    private LateProjections() {}
+    private LateProjections(Plan plan, boolean movesOnlyResultColumns) {
+        this.movesOnlyResultColumns = movesOnlyResultColumns;
+        this.isCandidate = movesOnlyResultColumns ? LiveSymbols.findLiveSymbols(plan)::contains : _ -> true;
+    }
 
-    /** Returns empty if no column moves above a join, a filter or a CASE. */
+    /** Moves all such columns, also into conditions. Returns empty if none would be computed for fewer rows. */
     public static Optional<Plan> rewritePlan(Plan plan) {
-        if (definesSymbolTwice(plan)) {
+        if (!isRewritable(plan)) {
             return Optional.empty();
         }
-        LateProjections rewriter = new LateProjections();
+        Plan guarded = GuardPushdown.rewritePlan(plan);
+        LateProjections rewriter = new LateProjections(guarded, false);
+        Plan rewritten = rewriter.computeOutputs(guarded);
+        return rewriter.skipsRows || !guarded.equals(plan) ? Optional.of(rewritten) : Optional.empty();
+    }
+
+    /**
+     * Moves only the columns that no condition, subquery, sort or aggregation reads on their way to the result. So the joins and
+     * filters stay as they are, and each moved column is computed for the rows of the result.
+     */
+    public static Plan rewriteResultColumns(Plan plan) {
+        if (!isRewritable(plan)) {
+            return plan;
+        }
+        LateProjections rewriter = new LateProjections(plan, true);
         Plan rewritten = rewriter.computeOutputs(plan);
-        return rewriter.skipsRows ? Optional.of(rewritten) : Optional.empty();
+        return rewriter.skipsRows ? rewritten : plan;
+    }
+
+    private static boolean isRewritable(Plan plan) {
+        return Plans.containsNode(
+                        plan,
+                        node -> node instanceof Plan.Project
+                                && Plans.getExpressions(node).stream().anyMatch(Expressions::mayRejectInput))
+                && !definesSymbolTwice(plan);
     }
 
     /** The operands of one copy of a repeated subtree could be confused with the columns of another. */
@@ -45,22 +96,24 @@ public final class LateProjections {
         });
     }
 
-    private Plan computeOutputs(Plan plan) {
-        return applyDefinitions(deferColumns(plan), plan.outputs());
+    private Symbol createSymbol(SqlType type) {
+        return new Symbol(nextSymbolId++, type);
     }
 
-    private static Plan applyDefinitions(Deferred deferred, List<Symbol> outputs) {
-        return Plans.selectOutputs(
-                Plans.appendOutputs(
-                        deferred.rows,
-                        outputs.stream()
-                                .filter(deferred.definitions::containsKey)
-                                .map(symbol -> new Plan.Assignment(
-                                        symbol,
-                                        Expressions.replaceColumns(
-                                                new Expression.Column(symbol), deferred.definitions)))
-                                .toList()),
-                outputs);
+    private void pinSymbols(Set<Symbol> symbols) {
+        if (movesOnlyResultColumns) {
+            pinnedSymbols.addAll(symbols);
+        }
+    }
+
+    private Plan computeOutputs(Plan plan) {
+        Deferred deferred = deferColumns(plan, false);
+        List<Plan.Assignment> assignments = plan.outputs().stream()
+                .filter(deferred.definitions::containsKey)
+                .distinct()
+                .map(symbol -> new Plan.Assignment(symbol, deferred.getValue(symbol)))
+                .toList();
+        return Plans.selectOutputs(Plans.appendOutputs(deferred.rows, assignments), plan.outputs());
     }
 
     private Expression rewriteSubqueries(Expression expression) {
@@ -68,38 +121,74 @@ public final class LateProjections {
                 Expressions.mapOperands(expression, this::rewriteSubqueries), this::computeOutputs);
     }
 
-    private Deferred deferColumns(Plan original) {
-        Plan plan = Plans.mapExpressions(original, this::rewriteSubqueries);
+    /** {@code isFiltered} is whether the definitions of the result can move above a join or a filter. */
+    private Deferred deferColumns(Plan original, boolean isFiltered) {
+        Plan plan = movesOnlyResultColumns ? original : Plans.mapExpressions(original, this::rewriteSubqueries);
         return switch (plan) {
-            case Plan.Project project -> deferAssignments(project);
+            case Plan.Project project -> {
+                for (Plan.Assignment assignment : project.assignments()) {
+                    if (pinnedSymbols.contains(assignment.symbol())
+                            || !Expressions.isRepeatable(assignment.expression())) {
+                        pinSymbols(Expressions.getReferencedSymbols(assignment.expression()));
+                    }
+                }
+                yield deferAssignments(deferColumns(project.input(), isFiltered), project.assignments());
+            }
             case Plan.Filter filter -> {
-                Deferred input = deferColumns(filter.input());
+                pinSymbols(Plans.getReferencedSymbols(filter));
+                Deferred input = deferColumns(filter.input(), true);
                 skipsRows |= !input.definitions.isEmpty();
                 yield new Deferred(
                         new Plan.Filter(input.rows, Expressions.replaceColumns(filter.condition(), input.definitions)),
                         input.definitions);
             }
             case Plan.Join join when !join.ordered() -> deferAboveJoin(join);
-            default -> new Deferred(Plans.mapInputs(plan, this::computeOutputs), Map.of());
+            case Plan.SetOperation union
+            when isFiltered && union.operator() == Plan.SetOperator.UNION && union.all() -> deferAboveUnion(union);
+            case Plan.With with -> {
+                List<Plan.CommonTable> tables = new ArrayList<>();
+                with.tables().forEach(table -> tables.add(movesOnlyResultColumns ? table : deferTableColumns(table)));
+                Deferred input = deferColumns(with.input(), isFiltered);
+                yield new Deferred(new Plan.With(tables, input.rows), input.definitions);
+            }
+            case Plan.CommonTableScan scan when tablesById.containsKey(scan.id()) -> deferAboveScan(scan);
+            default ->
+                new Deferred(
+                        movesOnlyResultColumns && !streamsRows(plan)
+                                ? plan
+                                : Plans.mapInputs(plan, this::computeOutputs),
+                        Map.of());
         };
     }
 
-    private Deferred deferAssignments(Plan.Project project) {
-        Deferred input = deferColumns(project.input());
+    /** Returns whether {@code node} can return rows before it has read all of its input. */
+    private static boolean streamsRows(Plan node) {
+        return switch (node) {
+            case Plan.Limit _ -> true;
+            case Plan.SetOperation set -> set.operator() == Plan.SetOperator.UNION && set.all();
+            case Plan.Window window ->
+                window.calls().stream()
+                        .allMatch(call ->
+                                call.partitionBy().isEmpty() && call.orderBy().isEmpty());
+            default -> false;
+        };
+    }
+
+    private Deferred deferAssignments(Deferred input, List<Plan.Assignment> originalAssignments) {
         Set<Symbol> inputSymbols = Set.copyOf(input.rows.outputs());
         Set<Plan.Assignment> assignments = new LinkedHashSet<>();
         Map<Symbol, Expression> definitions = new HashMap<>();
-        for (Plan.Assignment assignment : project.assignments()) {
+        for (Plan.Assignment assignment : originalAssignments) {
             Expression value = Expressions.replaceColumns(assignment.expression(), input.definitions);
-            skipsRows |= value instanceof Expression.Case && !value.equals(assignment.expression());
-            List<Symbol> operands = List.copyOf(Expressions.getReferencedSymbols(value));
-            if (Expressions.mayRejectInput(value)
+            skipsRows |= !value.equals(assignment.expression())
+                    && Expressions.anyMatch(assignment.expression(), Expression.Case.class::isInstance);
+            if (isCandidate.test(assignment.symbol())
+                    && !pinnedSymbols.contains(assignment.symbol())
+                    && Expressions.mayRejectInput(value)
                     && Expressions.isRepeatable(value)
-                    && !operands.isEmpty()
-                    && inputSymbols.containsAll(operands)
+                    && !Expressions.getReferencedSymbols(value).isEmpty()
                     && EvaluationBarriers.countNodes(value) <= MAX_DEFERRED_NODE_COUNT) {
-                definitions.put(assignment.symbol(), value);
-                assignments.addAll(Plans.passSymbols(operands));
+                definitions.put(assignment.symbol(), extractOperands(value, inputSymbols, assignments));
             } else {
                 assignments.add(new Plan.Assignment(assignment.symbol(), value));
             }
@@ -107,15 +196,35 @@ public final class LateProjections {
         return new Deferred(new Plan.Project(input.rows, List.copyOf(assignments)), definitions);
     }
 
+    /**
+     * Returns {@code value} over columns that this adds to {@code assignments}. An operand such as {@code document ->> 'key'} is
+     * computed early, so that a join does not copy the whole document.
+     */
+    private Expression extractOperands(Expression value, Set<Symbol> inputSymbols, Set<Plan.Assignment> assignments) {
+        if (value instanceof Expression.Column(Symbol symbol) && inputSymbols.contains(symbol)) {
+            assignments.add(new Plan.Assignment(symbol, value));
+            return value;
+        }
+        if (value instanceof Expression.Column
+                || (EARLY_OPERAND_KINDS.contains(value.type().kind())
+                        && !Fallibility.canFail(value)
+                        && !Expressions.getReferencedSymbols(value).isEmpty())) {
+            Symbol operand = createSymbol(value.type());
+            assignments.add(new Plan.Assignment(operand, value));
+            return new Expression.Column(operand);
+        }
+        return Expressions.mapOperands(value, operand -> extractOperands(operand, inputSymbols, assignments));
+    }
+
     private Deferred deferAboveJoin(Plan.Join join) {
+        pinSymbols(Plans.getReferencedSymbols(join));
+        pinSymbols(join.lateral() ? Plans.getFreeSymbols(join.right()) : Set.of());
         boolean isFull = join.kind() == Plan.JoinKind.FULL;
         Deferred left = deferJoinInput(join.left(), isFull || join.kind() == Plan.JoinKind.RIGHT);
         Plan rightInput = join.lateral()
                 ? Plans.rewriteExpressions(
                         join.right(),
-                        node -> node instanceof Expression.Column
-                                ? Expressions.replaceColumns(node, left.definitions)
-                                : node)
+                        node -> node instanceof Expression.Column(Symbol symbol) ? left.getValue(symbol) : node)
                 : join.right();
         Deferred right = deferJoinInput(rightInput, isFull || join.kind() == Plan.JoinKind.LEFT);
         Map<Symbol, Expression> definitions = new HashMap<>(left.definitions);
@@ -126,10 +235,18 @@ public final class LateProjections {
     }
 
     private Deferred deferJoinInput(Plan input, boolean isNullExtended) {
-        Deferred deferred = deferColumns(input);
-        return !isNullExtended || deferred.definitions.values().stream().allMatch(LateProjections::isNullForNullColumns)
-                ? deferred
-                : new Deferred(applyDefinitions(deferred, input.outputs()), Map.of());
+        Deferred deferred = deferColumns(input, true);
+        if (!isNullExtended || deferred.definitions.values().stream().allMatch(LateProjections::isNullForNullColumns)) {
+            return deferred;
+        }
+        Symbol isMatched = createSymbol(SqlType.BOOLEAN);
+        Map<Symbol, Expression> definitions = new HashMap<>(deferred.definitions);
+        definitions.replaceAll((_, value) -> isNullForNullColumns(value)
+                ? value
+                : createCase(new Expression.Column(isMatched), value, createNull(value)));
+        return new Deferred(
+                Plans.appendOutputs(deferred.rows, List.of(new Plan.Assignment(isMatched, Expressions.TRUE))),
+                definitions);
     }
 
     private static boolean isNullForNullColumns(Expression expression) {
@@ -140,5 +257,100 @@ public final class LateProjections {
                 call.function().strict() && call.arguments().stream().anyMatch(LateProjections::isNullForNullColumns);
             default -> false;
         };
+    }
+
+    /** The new union has the operands of both inputs, and a column that tells which input a row is from. */
+    private Deferred deferAboveUnion(Plan.SetOperation union) {
+        List<Symbol> leftOutputs = union.left().outputs();
+        List<Symbol> rightOutputs = union.right().outputs();
+        for (int index = 0; index < leftOutputs.size(); index++) {
+            Symbol output = union.outputs().get(index);
+            if (pinnedSymbols.contains(output) || !isCandidate.test(output)) {
+                pinSymbols(Set.copyOf(List.of(leftOutputs.get(index), rightOutputs.get(index))));
+            }
+        }
+        Deferred left = deferColumns(union.left(), true);
+        Deferred right = deferColumns(union.right(), true);
+        if (left.definitions.isEmpty() && right.definitions.isEmpty()) {
+            Plan leftRows = Plans.selectOutputs(left.rows, leftOutputs);
+            Plan rightRows = Plans.selectOutputs(right.rows, rightOutputs);
+            return new Deferred(
+                    new Plan.SetOperation(union.operator(), true, leftRows, rightRows, union.outputs()), Map.of());
+        }
+        UnionColumns columns = new UnionColumns();
+        Expression isLeft = columns.addColumn(Expressions.TRUE, Expressions.FALSE);
+        List<Plan.Assignment> assignments = new ArrayList<>();
+        for (int index = 0; index < leftOutputs.size(); index++) {
+            Expression leftValue = left.getValue(leftOutputs.get(index));
+            Expression rightValue = right.getValue(rightOutputs.get(index));
+            Expression value = leftValue instanceof Expression.Column && rightValue instanceof Expression.Column
+                    ? columns.addColumn(leftValue, rightValue)
+                    : createCase(
+                            isLeft,
+                            mapColumns(leftValue, operand -> columns.addColumn(operand, createNull(operand))),
+                            mapColumns(rightValue, operand -> columns.addColumn(createNull(operand), operand)));
+            assignments.add(new Plan.Assignment(union.outputs().get(index), value));
+        }
+        return deferAssignments(new Deferred(columns.createUnion(left.rows, right.rows), Map.of()), assignments);
+    }
+
+    private final class UnionColumns {
+        private final List<Plan.Assignment> leftAssignments = new ArrayList<>();
+        private final List<Plan.Assignment> rightAssignments = new ArrayList<>();
+        private final List<Symbol> outputs = new ArrayList<>();
+
+        Expression addColumn(Expression leftValue, Expression rightValue) {
+            leftAssignments.add(new Plan.Assignment(createSymbol(leftValue.type()), leftValue));
+            rightAssignments.add(new Plan.Assignment(createSymbol(leftValue.type()), rightValue));
+            outputs.add(createSymbol(leftValue.type()));
+            return new Expression.Column(outputs.getLast());
+        }
+
+        Plan createUnion(Plan left, Plan right) {
+            return new Plan.SetOperation(
+                    Plan.SetOperator.UNION,
+                    true,
+                    new Plan.Project(left, leftAssignments),
+                    new Plan.Project(right, rightAssignments),
+                    outputs);
+        }
+    }
+
+    private Plan.CommonTable deferTableColumns(Plan.CommonTable table) {
+        if (table.recursive()) {
+            return new Plan.CommonTable(table.id(), Plans.mapInputs(table.query(), this::computeOutputs), true);
+        }
+        Deferred query = deferColumns(table.query(), true);
+        tablesById.put(table.id(), new DeferredTable(query, table.query().outputs()));
+        return new Plan.CommonTable(table.id(), query.rows, false);
+    }
+
+    private Deferred deferAboveScan(Plan.CommonTableScan scan) {
+        DeferredTable table = Objects.requireNonNull(tablesById.get(scan.id()));
+        List<Symbol> scannedSymbols = new ArrayList<>();
+        Map<Symbol, Expression> scannedColumns = new HashMap<>();
+        for (Symbol source : table.query.rows.outputs()) {
+            scannedSymbols.add(createSymbol(source.type()));
+            scannedColumns.put(source, new Expression.Column(scannedSymbols.getLast()));
+        }
+        List<Plan.Assignment> assignments = new ArrayList<>();
+        for (Symbol output : scan.outputs()) {
+            Expression value = table.query.getValue(table.outputs.get(assignments.size()));
+            assignments.add(new Plan.Assignment(output, Expressions.replaceColumns(value, scannedColumns)));
+        }
+        return deferAssignments(
+                new Deferred(new Plan.CommonTableScan(scan.id(), scannedSymbols), Map.of()), assignments);
+    }
+
+    private static Expression mapColumns(Expression value, Function<Expression, Expression> mapper) {
+        return Expressions.rewrite(value, node -> node instanceof Expression.Column ? mapper.apply(node) : node);
+    }
+
+    private static Expression createCase(Expression condition, Expression result, Expression otherwise) {
+        return new Expression.Case(result.type(), List.of(new Expression.When(condition, result)), otherwise);
+    }
+
+    private static Expression createNull(Expression typedValue) {
+        return new Expression.Constant(typedValue.type(), null);
     }
 }

@@ -80,8 +80,16 @@ final class SystemFunctions {
                 .withJava(call -> call.getSession().findTransactionStatus(call.getText(0)));
         registry.define("set_config(text, text, bool) -> text")
                 .withVolatility(Volatility.VOLATILE)
+                .withNullArguments()
                 .withJava(call -> {
-                    call.getSession().changeSetting(call.getText(0), call.getText(1), call.getBoolean(2));
+                    if (call.findValue(0) == null) {
+                        throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+                    }
+                    call.getSession()
+                            .changeSetting(
+                                    call.getText(0),
+                                    (String) call.findValue(1),
+                                    Objects.equals(call.findValue(2), true));
                     return call.getSession().findSetting(call.getText(0));
                 });
     }

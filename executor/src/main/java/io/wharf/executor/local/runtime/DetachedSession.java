@@ -3,6 +3,7 @@ package io.wharf.executor.local.runtime;
 import io.wharf.data.SessionContext;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a session that the expressions of a summary or an index can read after their statement has ended. */
 public record DetachedSession(
@@ -35,7 +36,7 @@ public record DetachedSession(
     }
 
     @Override
-    public void changeSetting(String name, String value, boolean transactionLocal) {
+    public void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
         throw new FallbackException("a detached session has no setting " + name);
     }
 }
