@@ -30,7 +30,7 @@ record RowLockBinder(BindContext context, StatementSyntax.LockingQuery syntax) {
         if (Plans.isVolatile(query.plan())) {
             throw WharfException.createUnsupported("FOR UPDATE with a volatile function");
         }
-        return query;
+        return new Command.Query(TieBreakers.addSortKeys(query.plan()), query.columns());
     }
 
     Write bindLock(TableSyntax.NamedTable table) {
@@ -40,10 +40,11 @@ record RowLockBinder(BindContext context, StatementSyntax.LockingQuery syntax) {
         ExpressionSyntax where = !isLimited() && getSelect().from().equals(List.of(table))
                 ? getSelect().where()
                 : createKeyCondition(table);
-        return WriteBinder.bindWrite(
+        Write write = WriteBinder.bindWrite(
                 context,
                 new WriteSyntax(
                         syntax.query().with(), table, new WriteSyntax.Update(List.of(), List.of(), where), List.of()));
+        return write.withChanges(TieBreakers.addSortKeys(write.changes()));
     }
 
     /** Returns {@code key IN (SELECT key FROM (query))}. The query keeps its select list, which ORDER BY may refer to. */
