@@ -23,3 +23,4 @@ SELECT k, g FROM target, generate_series(1, nullif((SELECT k FROM source WHERE k
 VALUES (CASE (SELECT k FROM source ORDER BY day LIMIT 1) WHEN 1 THEN (SELECT max(1 / day) FROM source) WHEN 3 THEN 3 END), (0);
 SELECT k, (k + floor(random()), day) < (2, 11), (NULL::int, random(0, 1)) <= (k, 1) FROM target;
 SELECT nullif(c, 'x'::text) || '|', nullif(c, 'x'::name) LIKE '%a', nullif(c, 'x'), nullif(c, v) FROM source;
+-- include: uncorrelated_inputs

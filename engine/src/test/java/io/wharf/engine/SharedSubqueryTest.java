@@ -42,6 +42,15 @@ class SharedSubqueryTest extends EngineTestBase {
     }
 
     @Test
+    void totalOfCorrelatedRollupReadsRowsOfItsGroups() {
+        createTiedEvents();
+        local.execute("DELETE FROM customers WHERE id >= 300");
+        assertThat(local.queryValue("""
+                SELECT count(*) FROM (SELECT DISTINCT id, total FROM customers,
+                LATERAL (SELECT sum(e.id) AS total FROM (SELECT * %s) e GROUP BY ROLLUP (day)) r) d""".formatted(LATEST_EVENT))).isEqualTo("300");
+    }
+
+    @Test
     void evaluatesVolatileOperandOnce() {
         for (String setting : List.of("on", "off")) {
             local.execute("SET enable_local_executor = " + setting);

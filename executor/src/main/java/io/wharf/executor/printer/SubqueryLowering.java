@@ -5,6 +5,7 @@ import io.wharf.data.SqlType;
 import io.wharf.executor.local.LiveSymbols;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -53,7 +54,10 @@ final class SubqueryLowering {
                         part, lowering::isCorrelated, new ExistsExtrema(lowering::createSymbol)));
         QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
         Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(reduced), lowering::lowerArray);
-        return Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode);
+        return SubplanHoisting.rewritePlan(
+                Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode),
+                lowering::isCorrelated,
+                lowering::createSymbol);
     }
 
     /** DuckDB runs the subquery of an output that nothing reads, and raises its errors. PostgreSQL does not. */
@@ -171,6 +175,21 @@ final class SubqueryLowering {
             throw WharfException.createUnsupported(
                     "a volatile function below an empty grouping set in a correlated subquery");
         }
+        if (Determinism.isRepeatable(aggregate.input())) {
+            return createBranches(aggregate);
+        }
+        MaterializedSubplan input = MaterializedSubplan.materializePlan(
+                aggregate.input(), Plans.getReferencedSymbols(aggregate), this::createSymbol);
+        if (isCorrelated(aggregate.input())) {
+            correlatedTableIds.add(input.table().id());
+        }
+        return new Plan.With(
+                List.of(input.table()),
+                createBranches(new Plan.Aggregate(
+                        input.scan(), aggregate.keys(), aggregate.groupingSets(), aggregate.calls())));
+    }
+
+    private Plan createBranches(Plan.Aggregate aggregate) {
         List<List<Symbol>> sets =
                 aggregate.groupingSets().stream().filter(set -> !set.isEmpty()).toList();
         List<Plan> branches = new ArrayList<>();
