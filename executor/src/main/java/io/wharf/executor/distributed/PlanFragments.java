@@ -2,6 +2,7 @@ package io.wharf.executor.distributed;
 
 import io.wharf.data.VectorKind;
 import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -73,9 +74,10 @@ final class PlanFragments {
         return switch (node) {
             case Plan.InputRelation _, Plan.CommonTableScan _, Plan.Limit _, Plan.Window _, Plan.DistinctOn _ -> false;
             case Plan.Aggregate aggregate ->
-                aggregate.calls().stream()
-                        .allMatch(call -> AggregateSplitter.isSplittable(call)
-                                && call.symbol().type().getVectorKind() != VectorKind.DOUBLE);
+                Determinism.isRepeatable(aggregate)
+                        && aggregate.calls().stream()
+                                .allMatch(call -> AggregateSplitter.isSplittable(call)
+                                        && call.symbol().type().getVectorKind() != VectorKind.DOUBLE);
             default -> true;
         };
     }

@@ -6,8 +6,10 @@ import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.pruning.ColumnComparison;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -22,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 record JoinLookupPlanner(Planner planner) {
     /** Compiles {@code input} with the condition that each of {@code keys} is in an input relation, if that condition reaches a scan. */
     Optional<BoundedQuery> compileKeyLookup(Plan input, List<Expression> keys) {
-        if (readsInputRelation(input) || !Plans.containsNode(input, Plan.TableScan.class::isInstance)) {
+        if (readsInputRelation(input)
+                || !Plans.containsNode(input, Plan.TableScan.class::isInstance)
+                || Determinism.sharesChoice(new KeyPath(input, keys, List.of()), Determinism::isRepeatable)) {
             return Optional.empty();
         }
         List<Expression> memberships = IntStream.range(0, keys.size())

@@ -76,6 +76,7 @@ final class Planner {
     private final Fallibility fallibility;
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
     private final Map<Integer, CommonTable> commonTables = new HashMap<>();
+    private final Map<Plan, Object> sharedResultKeys = new HashMap<>();
     private final List<TableAccess> accesses = new ArrayList<>();
     private @Nullable OperatorProfiler profiler;
 
@@ -129,7 +130,7 @@ final class Planner {
             case Plan.Join join -> new JoinPlanner(this).compileJoin(join, conditions);
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, conditions);
             case Plan.Sort sort -> compileSort(sort, conditions);
-            case Plan.Limit limit -> appendFilters(compileLimit(limit), conditions);
+            case Plan.Limit limit -> appendFilters(shareResult(limit, compileLimit(limit)), conditions);
             case Plan.Values values -> {
                 Plans.getExpressions(values).forEach(this::prepareExpression);
                 yield appendFilters(ListOperators.compileValues(values), conditions);
@@ -142,6 +143,17 @@ final class Planner {
             case Plan.With with -> compileWith(with, conditions);
             case Plan.CommonTableScan scan -> appendFilters(compileCommonTableScan(scan), conditions);
         };
+    }
+
+    /** If two runs of the uncorrelated {@code plan} may differ, makes all its copies return the rows of the statement's first run. */
+    private Operator shareResult(Plan plan, Operator operator) {
+        if (Determinism.isRepeatable(plan)
+                || Plans.isVolatile(plan)
+                || !Plans.getFreeSymbols(plan).isEmpty()) {
+            return operator;
+        }
+        Object key = sharedResultKeys.computeIfAbsent(plan, _ -> new Object());
+        return execution -> execution.getRoot().memoize(key, Rows.class, () -> operator.execute(execution.getRoot()));
     }
 
     Operator appendFilters(Operator input, List<Expression> conditions) {
@@ -192,7 +204,7 @@ final class Planner {
     Subquery compileSubquery(Plan plan) {
         int firstAccessIndex = accesses.size();
         return new Subquery(
-                compilePlan(plan, List.of()),
+                shareResult(plan, compilePlan(plan, List.of())),
                 Plans.getFreeSymbols(plan).stream()
                         .filter(liveSymbols::contains)
                         .toList(),
@@ -424,8 +436,10 @@ final class Planner {
         Map<Boolean, List<Expression>> byPushing = conditions.stream()
                 .collect(Collectors.partitioningBy(condition -> !exactKeys.isEmpty()
                         && Collections.disjoint(Expressions.getReferencedSymbols(condition), otherOutputs)));
+        List<Expression> pushed = byPushing.getOrDefault(true, List.of());
         return appendFilters(
-                compiler.apply(byPushing.getOrDefault(true, List.of())), byPushing.getOrDefault(false, List.of()));
+                shareResult(JoinConditions.addFilter(node, pushed), compiler.apply(pushed)),
+                byPushing.getOrDefault(false, List.of()));
     }
 
     private Operator compileSetFunction(Plan.TableFunction function) {

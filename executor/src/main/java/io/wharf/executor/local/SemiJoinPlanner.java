@@ -10,6 +10,7 @@ import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.rewrite.Fallibility;
 import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -30,7 +31,7 @@ record SemiJoinPlanner(Planner planner) {
                         instanceof Expression.Exists(Plan query))
                 || !(removeOutputNodes(query) instanceof Plan.Filter(Plan source, Expression where))
                 || !Plans.getFreeSymbols(source).isEmpty()
-                || !isRepeatable(query)) {
+                || hasSubqueryOrVolatileCall(query)) {
             return Pipeline.appendStep(input, filter);
         }
         List<Symbol> outerSymbols = List.copyOf(Plans.getFreeSymbols(query));
@@ -63,12 +64,12 @@ record SemiJoinPlanner(Planner planner) {
         };
     }
 
-    private static boolean isRepeatable(Plan query) {
-        return !Plans.containsNode(
+    private static boolean hasSubqueryOrVolatileCall(Plan query) {
+        return Plans.containsNode(
                 query, node -> !Plans.getExpressions(node).stream().allMatch(Expressions::isRepeatable));
     }
 
-    /** Narrows the scan of {@code outer} to the keys of {@code right}. Each of {@code keyPairs} is an outer and an inner expression. */
+    /** Narrows the scan of {@code outer} to the keys of a second run of {@code right}. Each of {@code keyPairs} is an outer and an inner expression. */
     private Pipeline addKeyHint(Pipeline outer, Plan right, List<List<Expression>> keyPairs) {
         List<ColumnDefinition> columns = new ArrayList<>();
         List<Plan.Assignment> keys = new ArrayList<>();
@@ -80,7 +81,7 @@ record SemiJoinPlanner(Planner planner) {
                         JoinLookupPlanner.createKeySymbol(keys.size(), pair.getLast()), pair.getLast()));
             }
         }
-        if (columns.isEmpty() || JoinLookupPlanner.readsInputRelation(right)) {
+        if (columns.isEmpty() || JoinLookupPlanner.readsInputRelation(right) || !Determinism.isRepeatable(right)) {
             return outer;
         }
         return planner.compileBoundedQuery(new Plan.Project(right, keys), _ -> true)
@@ -106,7 +107,7 @@ record SemiJoinPlanner(Planner planner) {
         if (!(condition instanceof Expression.SubqueryComparison(var operator, boolean all, var operands, Plan query))
                 || all
                 || operator != ComparisonOperator.EQUAL
-                || !isRepeatable(query)
+                || hasSubqueryOrVolatileCall(query)
                 || !operands.stream().allMatch(Expressions::isRepeatable)) {
             return condition;
         }

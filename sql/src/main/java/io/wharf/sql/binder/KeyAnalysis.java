@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ public record KeyAnalysis(KeyPath changes, KeyPath target, Plan.@Nullable Join j
                 .orElseGet(() -> analyzeInsert(write.table(), project, keys.sourceKeys()));
         return analysis.changes.keys().isEmpty()
                         || analysis.changes.listInputs().isEmpty()
-                        || sharesChoice(analysis.changes)
+                        || Determinism.sharesChoice(analysis.changes, Determinism::isDeterministic)
                 ? null
                 : analysis;
     }
@@ -167,31 +166,6 @@ public record KeyAnalysis(KeyPath changes, KeyPath target, Plan.@Nullable Join j
                 .findLeaf()
                 .findPrimaryKeyIndexes();
         return sourceKey.isEmpty() ? indexes : selectElements(indexes, sourceKey);
-    }
-
-    /** An operator on the path chooses among the rows of one key. Any other choice may affect several keys. */
-    private static boolean sharesChoice(KeyPath path) {
-        List<KeyPath> inputs = path.listInputs();
-        if (inputs.isEmpty()) {
-            return !Determinism.isDeterministic(path.plan());
-        }
-        List<Expression> keys = inputs.getFirst().keys();
-        return inputs.stream().anyMatch(KeyAnalysis::sharesChoice)
-                || (path.plan() instanceof Plan.Join join
-                        && sharesChoice(path.getJoinedInput(join), path.findJoinLink(join), keys))
-                || KeyPath.listSubqueries(path.plan()).stream()
-                        .anyMatch(subquery -> sharesChoice(
-                                Objects.requireNonNull(Expressions.getSubquery(subquery)),
-                                path.findSubqueryLink(subquery),
-                                keys));
-    }
-
-    private static boolean sharesChoice(Plan other, KeyPath.@Nullable Link link, List<Expression> keys) {
-        return (link != null
-                        && link.outerKeys().containsAll(keys)
-                        && link.inner().plan().equals(other))
-                ? sharesChoice(link.inner())
-                : !Determinism.isDeterministic(other);
     }
 
     private static <T> List<T> selectElements(List<T> elements, List<Integer> indexes) {

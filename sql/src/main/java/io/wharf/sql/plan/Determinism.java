@@ -5,13 +5,16 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.Volatility;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether two runs of a plan on one snapshot yield the same rows. */
 public final class Determinism {
     /** The window functions whose result does not depend on the order of peer rows. */
-    private static final Set<String> PEER_INSENSITIVE_FUNCTIONS =
+    public static final Set<String> PEER_INSENSITIVE_FUNCTIONS =
             Set.of("rank", "dense_rank", "percent_rank", "cume_dist", "count", "sum", "avg", "min", "max");
 
     /** The aggregates whose result does not depend on the order of their rows. */
@@ -50,6 +53,36 @@ public final class Determinism {
         return isRepeatable(new Plan.Values(List.of(), List.of(List.of(expression))));
     }
 
+    /**
+     * Returns whether an arbitrary choice may affect several keys of {@code path}. An operator on the path chooses among the rows of
+     * one key. Any other subplan must satisfy {@code repeatsRows}.
+     */
+    public static boolean sharesChoice(KeyPath path, Predicate<Plan> repeatsRows) {
+        List<KeyPath> inputs = path.listInputs();
+        if (inputs.isEmpty()) {
+            return !repeatsRows.test(path.plan());
+        }
+        List<Expression> keys = inputs.getFirst().keys();
+        return inputs.stream().anyMatch(input -> sharesChoice(input, repeatsRows))
+                || (path.plan() instanceof Plan.Join join
+                        && sharesChoice(path.getJoinedInput(join), path.findJoinLink(join), keys, repeatsRows))
+                || KeyPath.listSubqueries(path.plan()).stream()
+                        .anyMatch(subquery -> sharesChoice(
+                                Objects.requireNonNull(Expressions.getSubquery(subquery)),
+                                path.findSubqueryLink(subquery),
+                                keys,
+                                repeatsRows));
+    }
+
+    private static boolean sharesChoice(
+            Plan other, KeyPath.@Nullable Link link, List<Expression> keys, Predicate<Plan> repeatsRows) {
+        return (link != null
+                        && link.outerKeys().containsAll(keys)
+                        && link.inner().plan().equals(other))
+                ? sharesChoice(link.inner(), repeatsRows)
+                : !repeatsRows.test(other);
+    }
+
     /** Returns whether {@code node} itself makes a random or arbitrary choice, or reads rows from outside the snapshot. */
     public static boolean isArbitrary(Plan node) {
         return switch (node) {
@@ -58,7 +91,7 @@ public final class Determinism {
             case Plan.Aggregate aggregate ->
                 !aggregate.keys().isEmpty()
                         && !aggregate.calls().stream().allMatch(call -> ignoresInputOrder(aggregate, call));
-            case Plan.Limit limit -> !hasTotalOrder(limit.input(), limit.outputs());
+            case Plan.Limit limit -> !hasTotalOrder(limit.input(), limit.outputs()) || callsVolatileFunction(limit);
             case Plan.DistinctOn distinct -> !identifiesRow(distinct.input(), distinct.keys(), distinct.orderBy());
             case Plan.Window window ->
                 window.calls().stream()
@@ -67,10 +100,13 @@ public final class Determinism {
                                         || !PEER_INSENSITIVE_FUNCTIONS.contains(
                                                 call.function().name()))
                                 && !identifiesRow(window.input(), call.partitionBy(), call.orderBy()));
-            default ->
-                Plans.getExpressions(node).stream()
-                        .anyMatch(expression -> Expressions.getVolatility(expression) == Volatility.VOLATILE);
+            default -> callsVolatileFunction(node);
         };
+    }
+
+    private static boolean callsVolatileFunction(Plan node) {
+        return Plans.getExpressions(node).stream()
+                .anyMatch(expression -> Expressions.getVolatility(expression) == Volatility.VOLATILE);
     }
 
     private static boolean ignoresInputOrder(Plan.Aggregate aggregate, Plan.AggregateCall call) {

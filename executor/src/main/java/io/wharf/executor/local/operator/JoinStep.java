@@ -12,6 +12,7 @@ import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.vector.Buckets;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.local.vector.Vectors;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
@@ -41,6 +42,7 @@ public final class JoinStep implements Step {
     private final List<Symbol> rightSymbols;
     private final List<Object> definition;
     private final boolean keepsUnmatched;
+    private final boolean isRightRepeatable;
     private final List<Expression> leftKeys;
     private final List<Expression> rightKeys;
     private final List<SqlType> keyTypes;
@@ -65,6 +67,7 @@ public final class JoinStep implements Step {
         this.keyLookup = keyLookup;
         this.rangeLookup = rangeLookup;
         this.right = right;
+        this.isRightRepeatable = Determinism.isRepeatable(rightPlan);
         this.rightSymbols = rightPlan.outputs();
         this.keepsUnmatched = keepsUnmatched;
         this.leftKeys = leftKeys;
@@ -160,7 +163,16 @@ public final class JoinStep implements Step {
                             .get()
                             .map(query -> query.tryExecute(keys.getKeys(), BoundedQuery.MAX_ROW_COUNT, execution))
                             .orElse(null);
-            return found != null ? found : execution.memoize(this, Rows.class, () -> right.execute(execution));
+            if (isRightRepeatable) {
+                return found != null ? found : execution.memoize(this, Rows.class, () -> right.execute(execution));
+            }
+            LookupResults results =
+                    execution.memoize(definition, LookupResults.class, () -> new LookupResults(rightKeys));
+            return found != null
+                    ? results.addLookup(
+                            keys, found, keyLookup.get().orElseThrow().outputs(), execution)
+                    : execution.memoize(
+                            this, Rows.class, () -> results.replaceKnownKeys(right.execute(execution), execution));
         }
         return ((Pipeline) right)
                 .executeFiltered(

@@ -52,7 +52,7 @@ final class Subqueries {
                 (result, index) -> builder.appendValue(keepFirstValue(
                         computeValue(expression, query, result),
                         firstValues,
-                        () -> listOuterValues(subquery, rows, index, execution))));
+                        () -> subquery.listOuterValues(rows, index, execution))));
         return builder.build();
     }
 
@@ -65,16 +65,6 @@ final class Subqueries {
                 : firstValues
                         .computeIfAbsent(outerValues.get(), _ -> Optional.ofNullable(value))
                         .orElse(null);
-    }
-
-    private static List<Expression> listOuterValues(Subquery subquery, Rows rows, int index, Execution execution) {
-        return subquery.outerSymbols().stream()
-                .<Expression>map(symbol -> {
-                    ColumnVector column = Evaluator.getColumn(symbol, rows, execution);
-                    return new Expression.Constant(
-                            symbol.type(), column.getValue(index & Evaluator.getIndexMask(column)));
-                })
-                .toList();
     }
 
     private static @Nullable Object computeValue(Expression expression, Plan query, Rows result) {

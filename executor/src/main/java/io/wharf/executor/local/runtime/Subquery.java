@@ -1,6 +1,7 @@
 package io.wharf.executor.local.runtime;
 
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Symbol;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,17 @@ public record Subquery(Operator operator, List<Symbol> outerSymbols, List<Long> 
             }
             consumer.accept(operator.execute(execution.bindOuterValues(outerValues)), index);
         }
+    }
+
+    /** Returns the values of {@link #outerSymbols} in row {@code index} of {@code rows}, as a key of a map. */
+    public List<Expression> listOuterValues(Rows rows, int index, Execution execution) {
+        return outerSymbols.stream()
+                .<Expression>map(symbol -> {
+                    ColumnVector column = Evaluator.getColumn(symbol, rows, execution);
+                    return new Expression.Constant(
+                            symbol.type(), column.getValue(index & Evaluator.getIndexMask(column)));
+                })
+                .toList();
     }
 
     /** The first runs may cost as much as the general executor's scans of the searched tables. */
