@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.store.ObjectStore;
 import io.wharf.store.node.LocalStorageCluster;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -16,12 +17,14 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Combined faults after which at least two storage nodes run. */
 class StorageMajorityTest {
     private static final String WRITES_RESUME = "writes resume within 15 s";
+    private static final String LOST_WRITE_STAYS_ABSENT = "the lost write stays absent";
 
     @Test
     @KnownIssue(failurePattern = WRITES_RESUME)
@@ -86,6 +89,42 @@ class StorageMajorityTest {
 
             assertThat(cluster.createClient(Duration.ofSeconds(5)).getObject("missed"))
                     .isPresent();
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = LOST_WRITE_STAYS_ABSENT)
+    void restoresNoWriteThatATrustedOldDiskHasLost(@TempDir Path directory) throws Exception {
+        try (LocalStorageCluster cluster = new LocalStorageCluster(directory, 3)) {
+            ObjectStore store = cluster.createClient(Duration.ofSeconds(30));
+            Path nodeDirectory = cluster.getConfig(0).directory();
+            Path snapshotDirectory = directory.resolve("snapshot");
+            cluster.stopNode(0);
+            try (Stream<Path> paths = Files.walk(nodeDirectory)) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, snapshotDirectory.resolve(nodeDirectory.relativize(path)));
+                }
+            }
+            cluster.startNodeAndAwaitUp(0);
+            cluster.stopNode(1);
+            // The quorum of a repair decides for each key whether it reappears.
+            for (int index = 0; index < 50; index++) {
+                store.putObject("lost-" + index, ByteString.copyFromUtf8("content"));
+            }
+            List.of(0, 2).forEach(cluster::stopNode);
+            MoreFiles.deleteRecursively(nodeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            Files.move(snapshotDirectory, nodeDirectory);
+            List.of(0, 1)
+                    .forEach(node -> cluster.startNode(cluster.getConfig(node).withTrustDisk(true)));
+            List.of(0, 1).forEach(cluster::awaitUp);
+            assertThat(store.listAllObjects("lost-")).isEmpty();
+
+            cluster.startNodeAndAwaitUp(2);
+            cluster.stopNode(0);
+
+            assertThat(store.listAllObjects("lost-"))
+                    .as(LOST_WRITE_STAYS_ABSENT)
+                    .isEmpty();
         }
     }
 

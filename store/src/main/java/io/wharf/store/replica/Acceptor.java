@@ -276,7 +276,9 @@ final class Acceptor {
 
     private void applyFence(Fence fence) {
         raiseEpoch(fence.getEpoch());
-        ShardState.Builder state = status.getState().toBuilder();
+        ShardState.Builder state = fence.getOutdatesOtherDisks()
+                ? mergePurgeEpochs(fence.getEpoch(), fence.getEpoch())
+                : status.getState().toBuilder();
         if (!fence.hasExcludedNode()) {
             state.clearExcludedNode().clearComplete();
         } else if (!excludesNode(state.build(), fence.getExcludedNode())) {

@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class Rejoin {
     private static final Logger LOG = LoggerFactory.getLogger(Rejoin.class);
 
+    /** Exceeds the number of epochs by which a lost disk can be ahead: 13 years of ten fences a second. */
+    private static final long REBUILD_EPOCH_INCREMENT = 1L << 32;
+
     private final Replica localReplica;
     private final ShardClient shard;
     private final WitnessView witnesses;
@@ -240,11 +243,32 @@ final class Rejoin {
                 .filter(source -> source.node() != damagedPeer.node())
                 .toList();
         fenceReplicas(Fence.newBuilder());
+        // A concurrent rejoin of damagedPeer must not leave it voting on a disk that this rebuild outdates.
+        var _ = damagedPeer.applyFence(Fence.newBuilder().setStopVoting(true));
+        // Until the copy is finished, a lost disk that returns still restores its writes.
+        copyFromSources();
+        outdateOtherDisks();
         catchUpAndVote(false);
         LOG.warn(
                 "shard {} was rebuilt from node {} alone; writes that this node had missed are lost",
                 shard.getShard().getFirstSlot(),
                 sources.getFirst().node());
+    }
+
+    /**
+     * Makes every disk but the one source's provably old, so that a lost disk discards its records if it returns. It is a
+     * single write on the source, which fails if another rejoin has fenced it meanwhile.
+     */
+    private void outdateOtherDisks() {
+        fenceEpoch += REBUILD_EPOCH_INCREMENT;
+        self = self.applyFence(Fence.newBuilder().setEpoch(fenceEpoch));
+        Peer source = sources.getFirst()
+                .applyFence(Fence.newBuilder().setEpoch(fenceEpoch).setOutdatesOtherDisks(true));
+        if (source.getState().getPurgedEpoch() < fenceEpoch) {
+            throw new StoreUnavailableException(
+                    "node " + source.node() + " runs an earlier release; upgrade it to use --accept-data-loss", null);
+        }
+        sources = List.of(source);
     }
 
     private void voteOnTrustedDisk() {

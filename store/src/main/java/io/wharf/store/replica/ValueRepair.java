@@ -1,6 +1,7 @@
 package io.wharf.store.replica;
 
 import com.google.protobuf.ByteString;
+import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.Reply;
@@ -90,7 +91,11 @@ final class ValueRepair {
         }
     }
 
-    /** If every quorum's highest value is lost, gives the highest ballot the one readable value, or a tombstone. */
+    /**
+     * If every quorum's highest value is lost, installs the one readable value, or a tombstone, at the successor of the
+     * highest ballot. A lost disk may return with the discarded value at that ballot itself. The other replica with a lost
+     * value then finds no copy, and has the installed one chosen in the current epoch.
+     */
     private void revertIfUnrecoverable(Peer self, KeyRecord lost) {
         List<KeyRecord> records = shard.getNodes().stream()
                 .map(node -> shard.requireReply(node, createFetchRequest(lost)).getRecords(0))
@@ -98,8 +103,9 @@ final class ValueRepair {
                         .thenComparing(record -> !record.getValueLost()))
                 .toList();
         if (records.stream().skip(1).allMatch(KeyRecord::getValueLost)) {
+            Ballot lostBallot = records.getLast().getBallot();
             KeyRecord.Builder reverted = records.getFirst().toBuilder()
-                    .setBallot(records.getLast().getBallot())
+                    .setBallot(lostBallot.toBuilder().setProposerId(lostBallot.getProposerId() + 1))
                     .clearValueLost()
                     .clearValueOmitted();
             if (!reverted.hasValue()) {

@@ -34,7 +34,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fixed sequences of faults, after which the store must serve again, or must not. */
@@ -327,6 +329,121 @@ class RecoveryScenarioTest {
 
         awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
         assertKeyCount("key-", 20);
+    }
+
+    /** With {@code restartCount} above 0, the epochs and ballots of the lost disks exceed all that node 2 knows. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "0, 1, 0", "0, 0, 10", "0, 1, 10", "1, 0, 0", "1, 1, 10"})
+    void discardsRecordsOfALostDiskThatReturnsAfterAcceptedDataLoss(
+            int witnessCount, int returningNode, int restartCount) {
+        loseDisksOfCompletePair(witnessCount, restartCount);
+        nodes.get(0).acceptDataLoss();
+        List.of(0, 1).forEach(faults::startNode);
+
+        assertLostDiskChangesNoKey(returningNode);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRebuildCrashPoints")
+    void finishesRebuildAfterACrash(int crashedNode, int requestNumber, boolean bothAcceptDataLoss) {
+        loseDisksOfCompletePair(1, 0);
+        nodes.subList(0, bothAcceptDataLoss ? 2 : 1).forEach(SimulatedNode::acceptDataLoss);
+        AtomicInteger requestCount = new AtomicInteger();
+        network.setRequestListener((_, request) -> {
+            if ((request.hasFence() || request.hasAdoptPurgedEpoch() || request.hasStartVoting())
+                    && requestCount.incrementAndGet() == requestNumber) {
+                loop.scheduleAction(0, () -> faults.restartNode(crashedNode, 0));
+            }
+        });
+        List.of(0, 1).forEach(faults::startNode);
+
+        assertLostDiskChangesNoKey(requestNumber % 2);
+    }
+
+    static List<Arguments> listRebuildCrashPoints() {
+        List<Arguments> crashPoints = new ArrayList<>();
+        for (int node = 0; node < ShardLayout.REPLICA_COUNT; node++) {
+            for (int requestNumber = 1; requestNumber <= 10; requestNumber++) {
+                crashPoints.add(Arguments.of(node, requestNumber, false));
+                crashPoints.add(Arguments.of(node, requestNumber, true));
+            }
+        }
+        return crashPoints;
+    }
+
+    /** Nodes 0 and 1 stop with empty disks. Their last snapshots hold writes that node 2 has missed. */
+    private void loseDisksOfCompletePair(int witnessCount, int restartCount) {
+        startCluster(3, 3, witnessCount);
+        putKeys("key-", 5);
+        advanceTime(Duration.ofSeconds(1));
+        crashAndExcludeNode(2);
+        for (int restart = 0; restart < restartCount; restart++) {
+            nodes.get(0).crashNode();
+            faults.startNode(0);
+            awaitCondition(nodes.get(0)::isUp);
+        }
+        putKeys("discarded-", 5);
+        runOnStore(store -> {
+            store.putObject("key-0", CONTENT.substring(1));
+            store.deleteObject("key-1");
+            store.putObject("rebuilt-0", CONTENT.substring(1));
+        });
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.subList(0, 2).forEach(SimulatedNode::emptyDisk);
+        faults.startNode(2);
+    }
+
+    /** After the rebuild, each witness and then {@code returningNode} restart with their last snapshots. */
+    private void assertLostDiskChangesNoKey(int returningNode) {
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        nodes.forEach(SimulatedNode::clearRecoveryOptions);
+        putKeys("rebuilt-", 5);
+
+        IntStream.range(3, nodes.size()).forEach(this::restartWithLastSnapshot);
+        restartWithLastSnapshot(returningNode);
+        nodes.get(1 - returningNode).crashNode();
+
+        assertKeyCount("discarded-", 0);
+        assertKeyCount("key-", 5);
+        assertKeyCount("rebuilt-", 5);
+        assertFirstValueIsRead();
+        runOnStore(store ->
+                assertThat(store.getObject("rebuilt-0").orElseThrow().content()).isEqualTo(CONTENT));
+    }
+
+    private void restartWithLastSnapshot(int index) {
+        nodes.get(index).restoreLastSnapshot();
+        faults.startNode(index);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+    }
+
+    @Test
+    void keepsRevertedValueWhenADiskWithTheDiscardedValueReturns() {
+        startCluster(3, 3, 1);
+        putKeys("key-", 1);
+        advanceTime(Duration.ofSeconds(5));
+        nodes.get(1).crashNode();
+        runOnStore(store -> store.putObject("key-0", CONTENT.substring(1)));
+        nodes.get(2).takeSnapshot();
+        nodes.get(2).emptyDisk();
+        nodes.get(0).crashNode();
+        nodes.get(0).getDisk().corruptAllContent();
+        nodes.get(0).salvageDisk();
+        // Node 0 looks for a copy of the lost ballot before any round can choose a later one.
+        network.dropRequests(
+                request -> request.getPrepare().getKey().toStringUtf8().equals("key-0"));
+        nodes.get(2).acceptDataLoss();
+        IntStream.range(0, 3).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(20));
+        network.dropRequests(_ -> false);
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertFirstValueIsRead();
+
+        nodes.get(2).clearRecoveryOptions();
+        restartWithLastSnapshot(2);
+
+        // Of two replies with the same ballot, a read returns the earlier one.
+        IntStream.range(0, 30).forEach(_ -> assertFirstValueIsRead());
     }
 
     /** Only node 0 accepts a second value of key-0. Nodes 0 and 1 then stop, and all content of node 0 is unreadable. */

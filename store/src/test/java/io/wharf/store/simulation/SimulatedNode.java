@@ -182,6 +182,11 @@ final class SimulatedNode {
                 SETTINGS.exclusionTimeout(), SETTINGS.repairInterval(), SETTINGS.purgeInterval(), false, true);
     }
 
+    /** Applies to the following starts. */
+    void clearRecoveryOptions() {
+        settings = SETTINGS;
+    }
+
     void emptyDisk() {
         crashNode();
         disk = new SimulatedDisk();
