@@ -79,6 +79,13 @@ final class ActiveStatement {
         }
     }
 
+    /** If {@code continuingRun} is the active statement, the catch-up before it has ended, and a cancellation no longer applies to earlier runs. */
+    void releaseResumedRun(StatementRun continuingRun) {
+        if (run == continuingRun) {
+            resumedRun = null;
+        }
+    }
+
     /** Throws 57014 if a cancel request has arrived since the first call after {@link #finishRequest}. */
     void continueRequest() {
         if (requestState.compareAndExchange(RequestState.IDLE, RequestState.RUNNING) == RequestState.CANCELLED) {

@@ -145,6 +145,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public BoundPlan bindPlan(SchemaCatalog catalog) {
+        session.activeStatement.releaseResumedRun(this);
         BoundPlan plan = session.bindInEnvironment(catalog, getSettingValues(), pathFilter, environment -> {
             context.setBoundSearchPath(environment.searchPath());
             return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
