@@ -3,6 +3,7 @@ package io.wharf.pgwire;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.SocketPoller;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -59,7 +60,7 @@ final class Transport {
     void startTls() {
         SSLContext context = Objects.requireNonNull(options.tlsContext());
         try {
-            Socket tlsSocket = context.getSocketFactory().createSocket(socket, null, true);
+            Socket tlsSocket = context.getSocketFactory().createSocket(socket, new EncryptedInput(), true);
             input = tlsSocket.getInputStream();
             output = tlsSocket.getOutputStream();
             encrypted = true;
@@ -91,13 +92,13 @@ final class Transport {
             int count = input.read(bytes, offset, maxLength);
             drained = !encrypted && count < maxLength;
             if (count < 0) {
-                throw readingStopped
-                        ? new WharfException(
-                                SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down")
-                        : closeAfterFailure(null);
+                throw readingStopped ? createShutdownError() : closeAfterFailure(null);
             }
             return count;
         } catch (SocketTimeoutException exception) {
+            if (readingStopped) {
+                throw createShutdownError();
+            }
             throw new WharfException(
                     SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                     "terminating connection due to idle-in-transaction timeout",
@@ -175,5 +176,25 @@ final class Transport {
     private WharfException closeAfterFailure(@Nullable IOException cause) {
         closeSocket();
         return new WharfException(SqlState.CONNECTION_FAILURE, "connection to client lost", cause);
+    }
+
+    private static WharfException createShutdownError() {
+        return new WharfException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down");
+    }
+
+    /** Reports {@link #stopReading} as a timeout, because TLS 1.2 closes its output at the end of its input, and after any other error. */
+    private final class EncryptedInput extends FilterInputStream {
+        EncryptedInput() {
+            super(socketInput);
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int maxLength) throws IOException {
+            int count = super.read(bytes, offset, maxLength);
+            if (count < 0 && readingStopped) {
+                throw new SocketTimeoutException("the socket's input was shut down");
+            }
+            return count;
+        }
     }
 }

@@ -122,6 +122,22 @@ class DeploymentTest {
         assertThat(Programs.runWharf(List.of("verify", "--config=" + configurationFile))
                         .getCheckedOutput())
                 .contains("no problems");
+
+        String stopNode = "\\! kill %1$d; while kill -0 %1$d; do sleep 0.1; done\n"
+                .formatted(processes.getFirst().pid());
+        assertThat(Programs.runProgram(
+                                List.of(
+                                        Programs.getPostgresProgram("psql"),
+                                        "-X",
+                                        "host=%s port=%d user=admin dbname=wharf sslmode=require ssl_max_protocol_version=TLSv1.2"
+                                                .formatted(COMPUTE_HOST, getPort(2))),
+                                Map.of(
+                                        "PGPASSWORD",
+                                        Files.readString(directory.resolve("password"))
+                                                .strip()),
+                                stopNode + "SELECT 1;")
+                        .errors())
+                .contains("the node is shutting down");
     }
 
     private int getPort(int offset) {
