@@ -12,6 +12,7 @@
         <include>bin/find-java.sh</include>
         <include>bin/jvm.options</include>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
       </includes>
     </fileSet>
