@@ -14,4 +14,5 @@ SELECT weight, greatest(label, '10') AS upper, least(ARRAY[label], '{10}') AS lo
 FROM parcels;
 CREATE VIEW aggregated AS
 SELECT min(ARRAY[label]), max(ARRAY[label, NULL]), max(ARRAY[label]) FILTER (WHERE weight < 0) AS absent FROM parcels;
+CREATE VIEW unpadded AS SELECT (weight || 'kg ')::bpchar AS code, weight::text::bpchar LIKE '1%' AS matches FROM parcels WHERE weight = 1;
 CREATE VIEW ungrouped AS SELECT percentile_disc(fraction) WITHIN GROUP (ORDER BY weight) FROM parcels;

@@ -181,10 +181,13 @@ final class ExpressionBinder {
                 context.recordOffset(new Expression.Constant(SqlType.UNKNOWN, literal.value()), literal.offset());
             case ExpressionSyntax.NationalLiteral(String value, int offset) -> {
                 ExpressionSyntax untyped = new ExpressionSyntax.UntypedLiteral(value, offset);
-                yield bind(
-                        context.recordNationalLiteral()
-                                ? new ExpressionSyntax.TypeCast(untyped, SqlType.of(TypeKind.CHAR), offset)
-                                : untyped);
+                if (!context.recordNationalLiteral()) {
+                    yield bind(untyped);
+                }
+                // Unlike a cast, it kept its trailing spaces in the first release, so stored text must not lose them.
+                SqlType type = SqlType.of(TypeKind.CHAR);
+                context.getTextForms().recordExplicitCast(untyped, type);
+                yield bind(new ExpressionSyntax.TypeCast(untyped, type, offset));
             }
             case ExpressionSyntax.ColumnReference column ->
                 referenceField(scope.resolveColumn(column.name()), column.offset());
@@ -231,7 +234,11 @@ final class ExpressionBinder {
     }
 
     private Expression bindCast(ExpressionSyntax.TypeCast cast) {
-        context.getTextForms().recordExplicitCast(cast.operand(), cast.type());
+        // In the first release, a cast to bpchar dropped trailing spaces by definition. No later definition can show
+        // that loss.
+        if (!context.isInStoredText()) {
+            context.getTextForms().recordExplicitCast(cast.operand(), cast.type());
+        }
         SqlType elementType = cast.type().elementType();
         if (cast.operand() instanceof ExpressionSyntax.ArrayLiteral array && elementType != null) {
             return bindArray(array, elementType);
