@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SessionObjectTest extends EngineTestBase {
@@ -72,5 +73,14 @@ class SessionObjectTest extends EngineTestBase {
         assertThat(remote.query(listTables)).containsExactly("kept", "reused");
         assertThat(remote.query("SELECT id, balance FROM accounts")).containsExactly("1|5");
         remote.expectError("CREATE TABLE permanent (a int) ON COMMIT DROP", "42P16");
+    }
+
+    @Test
+    void dropOfTemporaryTablesAtCloseIsNoUnknownOutcome() {
+        TestSession closing = new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, databaseName, Map.of());
+        closing.execute("CREATE TEMPORARY TABLE scratch (id int)");
+        closing.session.acknowledgeCommit();
+        closing.close();
+        assertThat(closing.session.mayHaveCommitted()).isFalse();
     }
 }

@@ -249,7 +249,12 @@ public final class Session implements SqlSession {
         state.cursors.closeAllCursors();
         state.namedStatements.removeAllStatements();
         state.settings.releaseHeap();
+        boolean hadUnacknowledgedCommit = state.database.mayHaveCommitted();
         state.dropTemporarySchema();
+        if (!hadUnacknowledgedCommit) {
+            // The drop is no commit of the client, so it must not turn the error that ends the session into 40003.
+            state.database.acknowledgeCommit();
+        }
     }
 
     /**
