@@ -7,7 +7,7 @@
 
 **Cause.** Definitions are stored as text, and each new rule applied to that text too.
 
-**Fix.** `ConstantChecker` leaves the constants in the branches of stored definitions to the rows that evaluate them. One outside any branch fails for every row, and stays an error on an empty table. `greatest`, `least` and `array_sort` use PostgreSQL's order of jsonb, as do `min`
+**Fix.** `ConstantChecker` leaves the constants in the branches of stored definitions to the rows that evaluate them. One outside any branch of a view without a filter fails for every row, and stays an error on an empty table. `greatest`, `least` and `array_sort` use PostgreSQL's order of jsonb, as do `min`
 and `max` in a stored view. Restoring the order by text would have restored wrong answers. A stored view may have an ungrouped fraction, and may compare json as text.
 Its cast to `bpchar` drops trailing spaces, as the manual of 72a5b8e said.
 

@@ -15,4 +15,6 @@ FROM parcels;
 CREATE VIEW aggregated AS
 SELECT min(ARRAY[label]), max(ARRAY[label, NULL]), max(ARRAY[label]) FILTER (WHERE weight < 0) AS absent FROM parcels;
 CREATE VIEW unpadded AS SELECT (weight || 'kg ')::bpchar AS code, weight::text::bpchar LIKE '1%' AS matches FROM parcels WHERE weight = 1;
+CREATE VIEW branched AS SELECT min(CASE WHEN weight > 0 THEN 7 ELSE (SELECT 1 / 0) END) FROM parcels;
+CREATE VIEW asserted AS SELECT 8 AS weight UNION ALL SELECT 1 / 0 FROM parcels WHERE weight < 0;
 CREATE VIEW ungrouped AS SELECT percentile_disc(fraction) WITHIN GROUP (ORDER BY weight) FROM parcels;

@@ -73,11 +73,13 @@ class ReleasedDataTest {
             for (String setting : List.of("on", "off")) {
                 String setup = "SET enable_local_executor = " + setting + ";";
                 assertThat(cluster.runPsql(NODE_ID, "\\set QUIET on\n" + setup + """
-                        TABLE unpadded; TABLE nested; TABLE compared ORDER BY weight; TABLE aggregated; TABLE ungrouped;
+                        TABLE branched; TABLE asserted; TABLE unpadded; TABLE nested; TABLE compared ORDER BY weight; TABLE aggregated; TABLE ungrouped;
                         BEGIN; INSERT INTO parcels VALUES (3, '1') RETURNING priority, codes; ROLLBACK;
                         """)
                                 .lines())
                         .containsExactly(
+                                "7",
+                                "8",
                                 "1kg|t",
                                 "3",
                                 "1|10|{9}|{9,10}|{9}|9",

@@ -241,19 +241,27 @@ public final class ConstantChecker {
         }
     }
 
+    /** Returns whether a definition has {@code expression} in a branch, or has it and a filter. */
     private boolean isGuardedInDefinition(Expression expression) {
         return definitionPlans.stream()
-                .anyMatch(plan -> Plans.containsNode(
-                        plan,
-                        node -> Plans.getExpressions(node).stream()
-                                .anyMatch(root -> containsGuarded(root, expression))));
+                .anyMatch(plan ->
+                        containsGuarded(plan, expression, Plans.containsNode(plan, Plan.Filter.class::isInstance)));
     }
 
-    private static boolean containsGuarded(Expression root, Expression expression) {
-        return switch (root) {
-            case Expression.Case _, Expression.Coalesce _, Expression.And _, Expression.Or _ ->
-                Expressions.anyMatch(root, expression::equals);
-            default -> Expressions.getOperands(root).stream().anyMatch(operand -> containsGuarded(operand, expression));
+    private static boolean containsGuarded(Plan plan, Expression expression, boolean isGuarded) {
+        return Plans.getInputs(plan).stream().anyMatch(input -> containsGuarded(input, expression, isGuarded))
+                || Plans.getExpressions(plan).stream().anyMatch(root -> containsGuarded(root, expression, isGuarded));
+    }
+
+    private static boolean containsGuarded(Expression root, Expression expression, boolean isGuarded) {
+        boolean guardsOperands = switch (root) {
+            case Expression.Case _, Expression.Coalesce _, Expression.And _, Expression.Or _ -> true;
+            default -> isGuarded;
         };
+        Plan subquery = Expressions.getSubquery(root);
+        return (isGuarded && root.equals(expression))
+                || (subquery != null && containsGuarded(subquery, expression, isGuarded))
+                || Expressions.getOperands(root).stream()
+                        .anyMatch(operand -> containsGuarded(operand, expression, guardsOperands));
     }
 }
