@@ -6,11 +6,13 @@
 
 **Cause.** The right to share a generator was checked only when the copy was created.
 
-**Fix.** A copy whose creator does not own the source records `requires_source_grant`. The permanent tables without that flag are the generator's sources. A write to a flagged or temporary
-table may call the generator only while the user or the table's owner may insert into a source, or if no source is left. A flag survives the replacement of the source by its owner's clone, which a table id would not.
+**Fix.** A copy records `source_table_id`, unless a superuser or the source's owner itself made it. While that source uses the generator, a write to the copy may call it only if the user or the
+copy's owner may insert into a permanent table that uses it without such a restriction. The same holds for any temporary copy.
 
-**Limits.** A permanent copy from an earlier release has no flag, and nothing tells it from its source. Drop it, or the column's default.
+**Failed attempts.** A flag instead of the id also outlasted the source's replacement. A model-run tester of the fix showed that it took any backup for the source, and so refused inserts into a copy that had replaced the source.
 
-**Cost.** An optional stored field. One pass over the catalog for each serial column of a written flagged or temporary table, except for superusers.
+**Limits.** A permanent copy from an earlier release, or one whose source was dropped, keeps the generator that it shares with other copies. Drop it, or the column's default.
+
+**Cost.** An optional stored field. One pass over the catalog for each serial column of a written restricted or temporary table, except for superusers.
 
 **Tests.** The tests of generators in `PrivilegeCoverageTest`.

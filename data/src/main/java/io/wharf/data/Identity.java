@@ -5,24 +5,18 @@ package io.wharf.data;
  *
  * @param counterId names the durable counter that yields {@code n}. A restart takes a new one, and so is transactional
  * @param start the value of {@code restart} at first, and after a restart without a value
- * @param requiresSourceGrant whether the table is a copy that shares the counter only because its creator had INSERT on the source
+ * @param sourceTableId in a copy, the table whose INSERT privilege let its creator share the counter; 0 if it needed none
  */
 public record Identity(
-        int columnId,
-        Kind kind,
-        long counterId,
-        long start,
-        long restart,
-        long increment,
-        boolean requiresSourceGrant) {
+        int columnId, Kind kind, long counterId, long start, long restart, long increment, long sourceTableId) {
     public enum Kind {
         SERIAL,
         BY_DEFAULT,
         ALWAYS
     }
 
-    public Identity withRequiresSourceGrant(boolean newRequiresSourceGrant) {
-        return new Identity(columnId, kind, counterId, start, restart, increment, newRequiresSourceGrant);
+    public Identity withSourceTableId(long newSourceTableId) {
+        return new Identity(columnId, kind, counterId, start, restart, increment, newSourceTableId);
     }
 
     /** Returns the name under which plans call the generator. */

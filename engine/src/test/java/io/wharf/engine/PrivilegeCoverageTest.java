@@ -179,14 +179,23 @@ class PrivilegeCoverageTest extends AccessTestBase {
     }
 
     @Test
-    void copyByOwnerReplacesSourceOfGenerator() {
-        first.execute(expandNames("CREATE SCHEMA own; CREATE TABLE own.carriers (id serial);"
-                + "GRANT ALL ON SCHEMA own TO :second; GRANT SELECT, INSERT ON own.carriers TO :second"));
-        second.execute("CREATE TABLE own.copied CLONE own.carriers");
-        first.execute("CREATE TABLE own.replacement CLONE own.carriers; DROP TABLE own.carriers");
-        second.expectError("INSERT INTO own.copied DEFAULT VALUES", "42501");
+    void copyThatReplacesSourceKeepsGeneratorBesideBackups() {
+        remote.execute(expandNames("CREATE TABLE carriers (id serial); GRANT SELECT, INSERT ON carriers TO :first"));
+        first.execute("CREATE SCHEMA own; CREATE TABLE own.replacement CLONE carriers");
+        remote.execute(
+                "CREATE TABLE earlier_backup CLONE carriers; DROP TABLE carriers; CREATE TABLE later_backup CLONE own.replacement");
         assertThat(first.queryValue("INSERT INTO own.replacement DEFAULT VALUES RETURNING id"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void copyLosesSharedGeneratorWithMembershipInOwningRole() {
+        remote.execute(expandNames("CREATE TABLE carriers (id serial); ALTER TABLE carriers OWNER TO :second"));
+        remote.execute(expandNames("GRANT :second TO :first"));
+        first.execute(
+                "CREATE SCHEMA own; CREATE TABLE own.copied CLONE carriers; INSERT INTO own.copied DEFAULT VALUES");
+        remote.execute(expandNames("REVOKE :second FROM :first"));
+        first.expectError("INSERT INTO own.copied DEFAULT VALUES", "42501");
     }
 
     @Test

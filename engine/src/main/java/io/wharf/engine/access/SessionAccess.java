@@ -239,7 +239,7 @@ public final class SessionAccess {
         }
         if (principal.isSuperuser()) {
             return new SchemaChange.CreateRelation(table.withIdentities(table.identities().stream()
-                    .map(identity -> identity.withRequiresSourceGrant(false))
+                    .map(identity -> identity.withSourceTableId(0))
                     .toList()));
         }
         StatementChecker checker =

@@ -23,9 +23,12 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
     private Identity separateGenerator(Identity identity, long tableId, boolean isClone) {
         List<RelationDefinition> sources = listSources(catalog, identity.counterId());
         if (!sources.isEmpty()) {
-            return sources.stream().anyMatch(checker::canInsert)
-                    ? identity.withRequiresSourceGrant(sources.stream().noneMatch(checker::ownsRelation))
-                    : forkGenerator(identity, tableId);
+            return sources.stream()
+                    .filter(checker::canInsert)
+                    .findFirst()
+                    .map(source -> identity.withSourceTableId(
+                            sources.stream().anyMatch(checker::isDirectOwner) ? 0 : source.id()))
+                    .orElseGet(() -> forkGenerator(identity, tableId));
         }
         List<RelationDefinition> tables = listTables(catalog, other -> other.counterId() == identity.counterId());
         return (tables.isEmpty() && !isClone) || tables.stream().anyMatch(checker::canInsert)
@@ -33,9 +36,16 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                 : forkGenerator(identity, tableId);
     }
 
+    /** Returns whether {@code identity} is that of a copy whose source still uses the counter. Otherwise the copy may have replaced it. */
+    static boolean hasSource(SchemaCatalog catalog, Identity identity) {
+        return identity.sourceTableId() != 0
+                && catalog.findRelation(identity.sourceTableId()).orElse(null) instanceof TableDefinition source
+                && source.identities().stream().anyMatch(other -> other.counterId() == identity.counterId());
+    }
+
     /** Returns the permanent tables whose INSERT privilege includes the use of the counter. */
     static List<RelationDefinition> listSources(SchemaCatalog catalog, long counterId) {
-        return listTables(catalog, identity -> identity.counterId() == counterId && !identity.requiresSourceGrant())
+        return listTables(catalog, identity -> identity.counterId() == counterId && !hasSource(catalog, identity))
                 .stream()
                 .filter(table -> !SystemCatalog.isTemporarySchema(table.schemaName()))
                 .toList();
@@ -66,6 +76,6 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                 identity.start(),
                 LongMath.saturatedAdd(identity.restart(), reservedRange),
                 identity.increment(),
-                false);
+                0);
     }
 }

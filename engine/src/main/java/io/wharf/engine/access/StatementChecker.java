@@ -106,8 +106,9 @@ final class StatementChecker {
                         && principal.hasPrivilege(objects.getRelation(table), Privilege.INSERT));
     }
 
-    boolean ownsRelation(RelationDefinition relation) {
-        return principal.isOwner(objects.getRelation(relation));
+    /** A membership in the owning role does not count, because it can be revoked. */
+    boolean isDirectOwner(RelationDefinition relation) {
+        return findOwnerId(relation).filter(principal.getRoleId()::equals).isPresent();
     }
 
     private boolean canOwnerInsert(RelationDefinition copy, RelationDefinition source) {
@@ -181,7 +182,7 @@ final class StatementChecker {
     /** A temporary copy, or that of a grantee, may advance its source's generator only while the user or the copy's owner may insert there. */
     private void checkSharedGenerators(Write write) {
         for (Identity identity : write.table().identities()) {
-            if (!identity.requiresSourceGrant() && !isOwnedBySession(write.table())) {
+            if (!SharedGenerators.hasSource(catalog, identity) && !isOwnedBySession(write.table())) {
                 continue;
             }
             List<RelationDefinition> sources = SharedGenerators.listSources(catalog, identity.counterId());

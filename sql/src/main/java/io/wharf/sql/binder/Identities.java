@@ -32,7 +32,7 @@ final class Identities {
         }
         return restartIdentity(
                 column,
-                new Identity(column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment(), false),
+                new Identity(column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment(), 0),
                 clause.start());
     }
 
@@ -46,7 +46,7 @@ final class Identities {
                 identity.start(),
                 value,
                 identity.increment(),
-                false);
+                0);
     }
 
     /** Throws 22023 unless a generator of {@code column} can start at {@code value}. */

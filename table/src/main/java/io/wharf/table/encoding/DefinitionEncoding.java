@@ -129,7 +129,7 @@ public final class DefinitionEncoding {
                         .setStart(identity.start())
                         .setRestart(identity.restart())
                         .setIncrement(identity.increment())
-                        .setRequiresSourceGrant(identity.requiresSourceGrant()));
+                        .setSourceTableId(identity.sourceTableId()));
     }
 
     private static void encodeIndex(IndexDefinition index, RelationRecord.Index.Builder builder) {
@@ -173,7 +173,7 @@ public final class DefinitionEncoding {
                 identity.getStart(),
                 identity.getRestart(),
                 identity.getIncrement(),
-                identity.getRequiresSourceGrant());
+                identity.getSourceTableId());
     }
 
     private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {
