@@ -16,11 +16,14 @@ the work on. A limit of half of the heap left no room for the next attempt to lo
 
 **Cost.** A small follower can cause smaller flushes. That follower now refuses the database from 430 MB, and resumed 10 s after flushes did.
 
-**Takeovers.** A node still loaded a database of any size if it took it over, or if no other node could flush it. With a heap of 512 MiB and 560 MB of rows, it refused
-the writes of all its databases, and then exited. Both cases now have a limit of 60%. The holder of a declined lease offers it to the other nodes. Each loads the database
-before it takes the lease, so a lease does not circulate among nodes that are all too small. The same node now served its other database, and a larger one accepted writes 2 s after its start.
+**Takeovers.** A node still loaded a database of any size if it took it over. With a heap of 512 MiB and 560 MB of rows, it refused
+the writes of all its databases, and then exited. A takeover now has a limit of 60%, above which the node offers the lease to the others. Each loads the database
+before it takes the lease. If none does, the holder takes over without a limit. That costs the 4 s of the offers and up to two partial loads.
 
-The limit counts decoded bytes. Rows that compress well and that nothing reads take less, so a node can decline a database that it could have held.
-The node stays `up`, because a load balancer would otherwise take it from its other databases.
+**Failed attempt.** At first there was no last resort, and the last node that could flush had the same limit. A model-run tester showed that a database whose masks
+had grown past 60% on its owner then had no owner after a plain restart, although it fitted in the heap.
 
-**Tests.** `FollowerHeapTest`, and `SmallHeapTakeoverTest` with the default limits. The earlier test of a takeover at over three times the follower's limit asserted the bug, and now has four thirds of it.
+**Still open.** The last resort exits if the database does not fit. The tester also saw a node of 512 MiB exit 33 s after it took four of eight databases within the limit,
+probably at their first checkpoints. With 1 GiB it survived, but refused all writes, because an owner does so from a quarter to three eighths of its heap.
+
+**Tests.** `FollowerHeapTest`, with two expected failures for what is open, and `SmallHeapTakeoverTest` with the default limits.

@@ -313,14 +313,14 @@ public final class CommitService implements AutoCloseable {
         return replica != null && replica.getFollower().isOverLimit();
     }
 
-    /** Returns the number of databases that this node should own or flush, but that do not fit in its heap. */
-    public long countDeclinedDatabases() {
+    /** Returns the number of databases that this node should own or flush, but that exceed its heap limit. */
+    public long countOversizedDatabases() {
         return getTopology().getLiveDatabases().stream()
                 .filter(node.replicas()::lacksHeapFor)
                 .count();
     }
 
-    /** Names the databases that no other node can flush, which get the heap limit of a takeover. */
+    /** Names the databases that no other node can flush, which this one follows whatever heap they take. */
     public void setMaintainedDatabases(Set<String> databaseIds) {
         node.replicas().setMaintainedDatabases(databaseIds);
     }

@@ -3,6 +3,7 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -112,8 +113,7 @@ class FollowerHeapTest extends InProcessCluster {
         follower = startNode("dev-0");
         table = new CounterTable(follower.service.openDatabase(DATABASE), follower.tableStorage);
         assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
-        owner.killNode();
-        evictNode(owner, follower);
+        failOverToFollower();
         waitUntilAsserted(() -> assertThat(table.readCounters()).hasSize(40_000));
     }
 
@@ -137,32 +137,56 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
-    void smallNodeDeclinesOnlyTheLargeDatabaseUntilALargerNodeStarts() {
-        owner.createCounters("small");
-        owner.killNode();
-        evictNode(owner, follower);
-
-        waitUntil(() -> follower.service.countDeclinedDatabases() == 1);
-        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
-        waitUntilAsserted(() -> follower.openCounters("small").putCounter(1, 1));
-
+    void smallNodePassesOnlyTheLargeDatabaseToALargerNode() {
+        CounterTable smallTable = owner.createCounters("small");
         // This node is not of the preferred group, so only an offer moves the lease.
         InProcessNode largeNode = startLargeNode("science-0");
-        waitUntil(() -> largeNode.ownsDatabase(table));
+        failOverToFollower();
+
+        waitUntil(() -> largeNode.ownsDatabase(table) && follower.ownsDatabase(smallTable));
         largeNode.openCounters(DATABASE).putCounter(-1, 1);
+        follower.openCounters("small").putCounter(1, 1);
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
         assertThat(readFromStorage(DATABASE)).hasSize(40_001);
-        waitUntil(() -> follower.service.countDeclinedDatabases() == 0);
+        assertThat(follower.service.countOversizedDatabases()).isZero();
     }
 
     @Test
-    void offersADeclinedLeaseAgainToANodeThatCouldNotLoadIt() {
+    void refusingFollowerTakesOverIfAllNodesRefuse() {
+        startNode("dev-0");
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
+        failOverToFollower();
+
+        waitUntil(() -> follower.ownsDatabase(table));
+        assertThat(table.readCounters()).hasSize(40_000);
+        assertThat(follower.service.countOversizedDatabases()).isOne();
+        try (MaintenanceService _ = MaintenanceService.start(startLargeNode("etl-0").service);
+                MaintenanceService _ = MaintenanceService.start(follower.service)) {
+            waitUntilAsserted(() -> table.putCounter(-1, 1));
+            assertThat(follower.service.countOversizedDatabases()).isZero();
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the unflushed bytes on the new owner")
+    void smallNodeBoundsItsRowsAfterTakeover() {
+        failOverToFollower();
+        waitUntilAsserted(this::readTailBytes);
+        assertThat(readTailBytes()).as("the unflushed bytes on the new owner").isLessThan(3 * MAX_TAIL_BYTES);
+    }
+
+    /** The limit of a takeover admits more unflushed rows than an owner accepts writes with, or has the heap to checkpoint. */
+    @Test
+    @KnownIssue(failurePattern = "wait to be flushed on its owner")
+    void takeoverWithinTheLimitLeavesOtherDatabasesWritable() {
+        setHeapLimits(MAX_TAIL_BYTES, MANUAL_FAILOVER.maxResidentBytes());
+        follower = startNode("dev-0");
+        CounterTable smallTable = follower.createCounters("small");
         InProcessNode largeNode = startLargeNode("science-0");
-        largeNode.store.injectOnce(
-                FaultyStore.Operation.READ, table.database.getId() + "/root", FaultyStore.LOSE_REQUEST);
-        owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
-        evictNode(owner, follower);
-        owner.killNode();
-        waitUntil(() -> largeNode.ownsDatabase(table));
+        failOverToFollower();
+
+        waitUntil(() -> follower.ownsDatabase(table) || largeNode.ownsDatabase(table));
+        assertThat(smallTable.putCounter(1, 1)).isPositive();
     }
 
     @Test
@@ -177,10 +201,16 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
-    void lastNodeThatCanFlushBoundsItsRows() {
+    void lastNodeThatCanFlushLoadsTheDatabase() {
         follower.service.setMaintainedDatabases(Set.of(table.database.getId()));
-        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, this::readTailBytes);
-        assertThat(follower.service.countDeclinedDatabases()).isOne();
+        assertThat(table.readCounters()).hasSize(40_000);
+    }
+
+    /** The eviction comes before the closed port, for which another watcher would evict the owner. */
+    private void failOverToFollower() {
+        owner.store.injectEverywhere(FaultyStore.LOSE_REQUEST);
+        evictNode(owner, follower);
+        owner.killNode();
     }
 
     @CanIgnoreReturnValue

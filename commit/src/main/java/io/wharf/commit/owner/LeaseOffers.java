@@ -9,40 +9,45 @@ import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.replica.Replicas;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Offers each lease that this node has declined for lack of heap to one node after another, until one has loaded the database and
- * taken it. The rounds repeat after growing delays, and all but the first include this node.
+ * taken it. If none does, this node takes over without a heap limit.
  */
 final class LeaseOffers {
-    private static final int MIN_DELAY_HEARTBEAT_COUNT = 8;
-    private static final int MAX_DELAY_DOUBLINGS = 4;
+    /** No further offer starts after this many response timeouts, since the database has no owner meanwhile. */
+    private static final int OFFER_PERIOD_FACTOR = 4;
 
     private static final class Offer {
-        final Set<NodeRecord> askedNodes = new HashSet<>();
+        final long startNanos;
+        final List<NodeRecord> askedNodes = new ArrayList<>();
         CompletableFuture<?> call = CompletableFuture.completedFuture(null);
-        int roundIndex;
-        long activeAtNanos;
+
+        Offer(long startNanos) {
+            this.startNanos = startNanos;
+        }
     }
 
     private final Membership membership;
     private final Peers peers;
     private final Replicas replicas;
+    private final Owners owners;
     private final CommitEnvironment environment;
     private final Map<DatabaseRecord, Offer> offers = new HashMap<>();
 
-    LeaseOffers(Membership membership, Peers peers, Replicas replicas, CommitEnvironment environment) {
+    LeaseOffers(Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
         this.membership = membership;
         this.peers = peers;
         this.replicas = replicas;
+        this.owners = owners;
         this.environment = environment;
     }
 
@@ -53,30 +58,34 @@ final class LeaseOffers {
                 .filter(replicas::isDeclined)
                 .toList();
         offers.keySet().retainAll(databases);
-        databases.forEach(
-                database -> advanceOffer(offers.computeIfAbsent(database, _ -> new Offer()), database, topology));
+        databases.forEach(database -> advanceOffer(
+                offers.computeIfAbsent(
+                        database, _ -> new Offer(environment.ticker().read())),
+                database,
+                topology));
     }
 
     private void advanceOffer(Offer offer, DatabaseRecord database, Topology topology) {
-        long nowNanos = environment.ticker().read();
-        if (!offer.call.isDone()) {
-            offer.activeAtNanos = nowNanos;
+        if (!offer.call.isDone() && topology.isUp(offer.askedNodes.getLast())) {
+            return;
+        }
+        if (!database.equals(membership.getTopology().databases().get(database.id()))) {
             return;
         }
         Optional<NodeRecord> candidate = topology.getUpNodes().stream()
-                .filter(node -> !offer.askedNodes.contains(node)
-                        && (offer.roundIndex > 0 || !database.lease().isHeldBy(node)))
+                .filter(node ->
+                        !offer.askedNodes.contains(node) && !database.lease().isHeldBy(node))
                 .max(Comparator.comparing(node -> node.getGroupName().equals(database.preferredGroup())));
-        long minDelayNanos = MIN_DELAY_HEARTBEAT_COUNT
-                * environment.options().heartbeatInterval().toNanos();
-        if (candidate.isPresent()) {
+        long periodNanos =
+                OFFER_PERIOD_FACTOR * environment.options().responseTimeout().toNanos();
+        if (candidate.isPresent() && environment.ticker().read() - offer.startNanos < periodNanos) {
             offer.askedNodes.add(candidate.get());
-            offer.activeAtNanos = nowNanos;
-            offer.call = sendOffer(candidate.get(), database);
-        } else if (nowNanos - offer.activeAtNanos
-                > (minDelayNanos << Math.min(offer.roundIndex, MAX_DELAY_DOUBLINGS))) {
-            offer.askedNodes.clear();
-            offer.roundIndex++;
+            // The next step must see a lease that the candidate has taken.
+            offer.call = sendOffer(candidate.get(), database)
+                    .thenRunAsync(() -> membership.refreshTopology(Duration.ZERO), Thread::startVirtualThread);
+        } else {
+            replicas.acceptDeclinedLease(database);
+            owners.reconcileOwners();
         }
     }
 
@@ -86,7 +95,7 @@ final class LeaseOffers {
                         node,
                         PeerMethod.PING,
                         ByteString.EMPTY,
-                        environment.options().responseTimeout())
+                        environment.options().failureTimeout())
                 .thenCompose(_ -> peers.callPeer(
                         node,
                         PeerMethod.ADOPT_DECLINED_LEASE,

@@ -45,7 +45,7 @@ public final class LeaseTransfers {
             Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
         this.nodeChooser = NodeChooser.createForGroup(membership.getNode().getGroupName());
         this.balancer = new LeaseBalancer(environment, nodeChooser);
-        this.offers = new LeaseOffers(membership, peers, replicas, environment);
+        this.offers = new LeaseOffers(membership, peers, replicas, owners, environment);
         this.environment = environment;
         this.membership = membership;
         this.peers = peers;

@@ -5,7 +5,6 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -13,14 +12,9 @@ import java.util.function.Supplier;
  * {@code replicas} stop growing, and somewhat above it, all do.
  *
  * @param followerMaxBytes the limit of {@link Priority#FOLLOWED}
- * @param refusalListener receives the priority under which growth was refused
  */
 record ReplicaHeapLimit(
-        String databaseId,
-        Collection<Replica> replicas,
-        long followerMaxBytes,
-        Supplier<Priority> prioritySupplier,
-        Consumer<Priority> refusalListener)
+        String databaseId, Collection<Replica> replicas, long followerMaxBytes, Supplier<Priority> prioritySupplier)
         implements StateLimit {
     enum Priority {
         FOLLOWED,
@@ -63,7 +57,6 @@ record ReplicaHeapLimit(
                 .summaryStatistics();
         long totalBytes = otherBytes.getSum() + newBytes;
         if (totalBytes > (2 * newBytes >= otherBytes.getMax() ? maxBytes : maxBytes + marginBytes)) {
-            refusalListener.accept(priority);
             throw new WharfException(
                     SqlState.INSUFFICIENT_RESOURCES,
                     "the unflushed rows and deletion masks of the databases in use exceed this node's limit of %d bytes; retry later, or increase its heap"

@@ -38,9 +38,6 @@ public final class Replicas {
     /** Published pins that are out of date only delay collection, so a node with many databases writes them less often. */
     private static final Duration PIN_AGE_PER_DATABASE = Duration.ofMillis(50);
 
-    /** After a database has exceeded the higher limit, its maintenance gets the limit of a follower for this long. */
-    private static final Duration MAINTENANCE_RETRY_DELAY = Duration.ofMinutes(1);
-
     private static final Duration PIN_TIMEOUT = Duration.ofSeconds(5);
 
     private final Catalog catalog;
@@ -52,8 +49,8 @@ public final class Replicas {
     private final Map<String, Lease> declinedLeases = new ConcurrentHashMap<>();
     private final Multiset<String> adoptedDatabaseIds = ConcurrentHashMultiset.create();
 
-    /** When each database exceeded the limit of {@link Priority#REQUIRED}, within {@link #MAINTENANCE_RETRY_DELAY}. */
-    private final Map<String, Long> refusalNanosByDatabaseId = new ConcurrentHashMap<>();
+    /** The declined leases that no other node has taken. */
+    private final Map<String, Lease> unlimitedLeases = new ConcurrentHashMap<>();
 
     private volatile Set<String> maintainedDatabaseIds = Set.of();
 
@@ -94,8 +91,7 @@ public final class Replicas {
                         databaseId,
                         replicas.values(),
                         environment.options().maxResidentBytes(),
-                        () -> getPriority(databaseId),
-                        priority -> recordRefusal(databaseId, priority)));
+                        () -> getPriority(databaseId)));
     }
 
     /** An owner that has fenced the log limits its writers instead, and a dropped database needs its fence. */
@@ -104,7 +100,7 @@ public final class Replicas {
         if (database == null) {
             return Priority.FOLLOWED;
         }
-        if (database.dropped()) {
+        if (database.dropped() || isLastResort(database)) {
             return Priority.UNLIMITED;
         }
         if (isOwned(databaseId)) {
@@ -114,17 +110,13 @@ public final class Replicas {
                     ? Priority.UNLIMITED
                     : Priority.REQUIRED;
         }
-        return adoptedDatabaseIds.contains(databaseId)
-                        || (maintainedDatabaseIds.contains(databaseId)
-                                && !refusalNanosByDatabaseId.containsKey(databaseId))
-                ? Priority.REQUIRED
-                : Priority.FOLLOWED;
+        return adoptedDatabaseIds.contains(databaseId) ? Priority.REQUIRED : Priority.FOLLOWED;
     }
 
-    private void recordRefusal(String databaseId, Priority priority) {
-        if (priority == Priority.REQUIRED) {
-            refusalNanosByDatabaseId.put(databaseId, environment.ticker().read());
-        }
+    /** Refusing a database that no other node can own or flush would stop its writes on all nodes. */
+    private boolean isLastResort(DatabaseRecord database) {
+        return maintainedDatabaseIds.contains(database.id())
+                || database.lease().equals(unlimitedLeases.get(database.id()));
     }
 
     /** Runs {@code adoption} while the database has the heap limit of a takeover. */
@@ -148,11 +140,21 @@ public final class Replicas {
         return database.lease().equals(declinedLeases.get(database.id()));
     }
 
-    /** Returns whether this node should own or flush {@code database}, but lacks the heap for it. */
+    /** Lets this node take over for the declined lease of {@code database}, whatever heap that takes. */
+    public void acceptDeclinedLease(DatabaseRecord database) {
+        unlimitedLeases.put(database.id(), database.lease());
+        declinedLeases.remove(database.id(), database.lease());
+    }
+
+    /** Returns whether this node should own or flush {@code database}, but exceeds its heap limit with it. */
     public boolean lacksHeapFor(DatabaseRecord database) {
         return isDeclined(database)
-                || (maintainedDatabaseIds.contains(database.id())
-                        && refusalNanosByDatabaseId.containsKey(database.id()));
+                || (isLastResort(database)
+                        && replicas.values().stream()
+                                        .mapToLong(replica ->
+                                                replica.getHead().state().getResidentBytes())
+                                        .sum()
+                                > environment.options().maxResidentBytes());
     }
 
     public void setMaintainedDatabases(Set<String> databaseIds) {
@@ -173,13 +175,11 @@ public final class Replicas {
 
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
     public void refreshPins() {
-        declinedLeases
-                .keySet()
-                .removeIf(databaseId -> !membership.getTopology().databases().containsKey(databaseId));
-        refusalNanosByDatabaseId
-                .values()
-                .removeIf(
-                        refusalNanos -> environment.ticker().read() - refusalNanos > MAINTENANCE_RETRY_DELAY.toNanos());
+        for (Map<String, Lease> leases : List.of(declinedLeases, unlimitedLeases)) {
+            leases.keySet()
+                    .removeIf(
+                            databaseId -> !membership.getTopology().databases().containsKey(databaseId));
+        }
         Duration idleTimeout = replicas.values().stream()
                         .anyMatch(replica -> replica.getFollower().isOverLimit())
                 ? IDLE_TIMEOUT_OVER_BUDGET

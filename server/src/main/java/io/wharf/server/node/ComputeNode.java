@@ -153,7 +153,7 @@ public record ComputeNode(
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
-        runtime.setCauseSupplier(() -> describeDeclinedDatabases(commits.countDeclinedDatabases()));
+        runtime.setCauseSupplier(() -> describeOversizedDatabases(commits.countOversizedDatabases()));
         runtime.markStarted(() -> !store.isAvailable()
                 ? NodeState.UNAVAILABLE
                 : commits.getTopology().isReplaced(commits.getNode())
@@ -163,7 +163,7 @@ public record ComputeNode(
     }
 
     /** The node stays up, since it serves the other databases. {@code /health} needs no login, so it names none. */
-    private static String describeDeclinedDatabases(long databaseCount) {
+    private static String describeOversizedDatabases(long databaseCount) {
         return databaseCount == 0
                 ? ""
                 : "its heap is too small to own or flush %d of its databases. Increase it, or start a larger node"
