@@ -40,17 +40,18 @@ public record CsvDialect(
     private static final Pattern AMBIGUOUS_INTERVAL =
             Pattern.compile("[\\p{Punct}&&[^-+.:,@=\"]]|(?<![\\d:.]|\\d-)\\d[\\d.]*+[\\s,]++[\\d.]++\\s*+\\p{L}");
 
-    /** COPY applies the sign of {@code -1h30m} only to the hour, and reads {@code 2-3 days} as years and months. */
-    private static final Pattern AMBIGUOUS_MINUS =
-            Pattern.compile("^-[\\d.]++\\s*+\\p{L}++[\\s,]*+[\\d.]++\\s*+\\p{L}|\\d-[\\d.]++\\s*+(?!T\\d)\\p{L}");
+    /** COPY applies the sign of {@code -1h30m} only to the hour, and reads {@code 2-3 days} and {@code 1-02:03:04} as years and months. */
+    private static final Pattern AMBIGUOUS_MINUS = Pattern.compile(
+            "^-\\s*+[\\d.]++\\s*+\\p{L}++(?:[\\s,]*+[0.]++\\s*+\\p{L}++)*+[\\s,]*+[\\d.]++(?!:)|\\d-[\\d.]++(?::|\\s*+(?!T\\d)\\p{L})");
 
     /** .NET and PowerShell separate the days of a duration from its time with a point. */
     private static final Pattern DAYS_AND_TIME = Pattern.compile("^(-?)(\\d++)\\.(?=\\d\\d?:\\d)");
 
-    /** After a time: a word other than a name of UTC, or an offset other than zero. */
-    private static final Pattern NONZERO_OFFSET =
-            Pattern.compile("(?i)(?::\\d++|\\d{4})(?:\\.\\d*+)?+\\s*+(?:[ap]m\\b)?+\\s*+(?:(?:z|utc|gmt)\\b)?+\\s*+"
-                    + "(?:(?![ap]m$)[a-z][\\w/+-]*+(?:\\s++dst)?+|[+-]\\s*+[0:]*+[1-9][\\d:]*+)(?:\\s*+[ap]m)?+$");
+    /** The parts of a time whose letters and signs mean no offset: a date, {@code T}, AM, PM, and the forms of UTC. */
+    private static final Pattern NEUTRAL_TIME_PARTS =
+            Pattern.compile("(?i)^\\d++-\\w++-\\d++|t(?=\\d)|(?<![a-z/])(?:[ap]m|z|utc|gmt)\\b|[+-]\\s*+[0:]++(?!\\d)");
+
+    private static final Pattern TIME_WITH_ZONE = Pattern.compile("(?s)(?=.*\\d).*[\\p{L}+-]");
 
     private static final Pattern SECONDS_COMMA = Pattern.compile("(?<=\\d:\\d\\d?),(?=\\d)");
     /** In a file, {@code GMT+2} is east of UTC. COPY would read it as a POSIX zone, which is west. */
@@ -88,7 +89,10 @@ public record CsvDialect(
             return convertDate(value, type.kind(), timeZone);
         }
         if (!family.isNumber()) {
-            if (type.kind() == TypeKind.TIME && NONZERO_OFFSET.matcher(value).find()) {
+            if (type.kind() == TypeKind.TIME
+                    && TIME_WITH_ZONE
+                            .matcher(NEUTRAL_TIME_PARTS.matcher(value).replaceAll(" "))
+                            .lookingAt()) {
                 throw new UsageException(
                         "a time column cannot store the offset of \"" + value + "\"; remove it, or use a text column");
             }

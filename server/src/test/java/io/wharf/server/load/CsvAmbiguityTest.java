@@ -105,6 +105,11 @@ class CsvAmbiguityTest {
             TIME        | 10:00:00\t+02                      | offset
             TIME        | 10:00:00 +02 PM                    | offset
             TIME        | 10:00 EST PM                       | offset
+            TIME        | 10:00 (EST)                        | offset
+            TIME        | EST 10:00                          | offset
+            TIME        | +02 10:00                          | offset
+            INTERVAL    | 1-02:03:04                         | minus sign
+            INTERVAL    | - 1h30                             | minus sign
             INTERVAL    | (5 hours)                          | punctuation
             """)
     void refusesAmbiguousValue(TypeKind kind, String value, String expectedCause) {
@@ -130,6 +135,9 @@ class CsvAmbiguityTest {
             INTERVAL    | P0001-02-03T04:05:06         | 1 year 2 mons 3 days 04:05:06
             TIME        | 10:00 UTC PM                 | 22:00:00
             TIME        | 10:00:00 PM +00:00           | 22:00:00
+            TIME        | T10:00:00.5Z                 | 10:00:00.5
+            TIME        | 1899-12-30 10:00pm           | 22:00:00
+            INTERVAL    | -1 years 0 mons 0.0 secs     | -1 years
             INTERVAL    | @ 1 hour 30 mins ago         | -01:30:00
             """)
     void convertsUnambiguousValue(TypeKind kind, String value, String expected) {
