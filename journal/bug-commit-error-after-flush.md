@@ -9,8 +9,11 @@ PostgreSQL rarely has an error there, but every conflict of Wharf is one. Wharf 
 
 **Fix.** An error at a Sync that directly follows a Flush ends the connection. A result that fills the buffer is sent only with the next message.
 
+A model-run tester of the fix found two faults. psycopg can send Close just before Sync, so the error now replaces that response too. The closed connection ended a node-postgres program that used the option `rows`,
+so a connection that has set a row limit, which libpq never does, stays open.
+
 **Rejected.** No valid sequence of messages resynchronizes psycopg, and the server cannot tell it from other users of libpq.
 
-**Cost.** A client that handles such an error correctly must reconnect too. psycopg raises `OperationalError`, whose context is the 40001.
+**Cost.** Another client without row limits must reconnect too. psycopg raises `OperationalError`, whose context is the 40001.
 
-**Tests.** `test_failed_commit_of_a_flushed_pipeline_closes_the_connection` in `test_psycopg.py`; `ProtocolServerTest.errorOfCommitReplacesResultThatFillsTheBuffer`.
+**Tests.** `test_failed_commit_of_a_flushed_pipeline_closes_the_connection` in `test_psycopg.py`; `errorOfCommit*` in `ProtocolServerTest`.

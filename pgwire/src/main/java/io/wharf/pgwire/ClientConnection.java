@@ -200,9 +200,9 @@ final class ClientConnection implements SessionClient {
                 continue;
             }
             endsRequest = type == 'S' || type == 'Q' || type == 'F';
-            // After a Flush, a commit's error can only answer Sync. psycopg would then attribute each later response to
-            // the wrong request.
-            boolean isErrorFatal = previousType == 'H' && type == 'S';
+            // After a Flush, a commit's error can only answer Sync, and psycopg would misread all later responses.
+            // It never sets a row limit, unlike the cursors of other drivers, which also send Flush.
+            boolean isErrorFatal = previousType == 'H' && type == 'S' && !sessionHandler.hasUsedRowLimit();
             previousType = type;
             skipsUntilSync = !handleMessage(type, sessionHandler, isErrorFatal) && !endsRequest;
             if (endsRequest) {

@@ -53,8 +53,7 @@ final class MessageWriter {
         buffer.setInt(finishedSize + 1, buffer.size() - finishedSize - 1);
         lastMessageOffset = finishedSize;
         finishedSize = buffer.size();
-        // A CommandComplete stays available to retractLastResult until the next message.
-        if (buffer.getBytes()[lastMessageOffset] != 'C') {
+        if (!endsWithResult()) {
             flushFullBuffer();
         }
     }
@@ -74,9 +73,14 @@ final class MessageWriter {
         deferrals.add(action);
     }
 
-    /** Removes the end of the unsent output if it is a CommandComplete or a deferred result. */
+    /** A CommandComplete, CloseComplete or EmptyQueryResponse stays available to {@link #retractLastResult} until the next message. */
+    private boolean endsWithResult() {
+        return finishedSize > 0 && "C3I".indexOf(buffer.getBytes()[lastMessageOffset]) >= 0;
+    }
+
+    /** Removes the end of the unsent output if it completes a request, or is a deferred result. */
     void retractLastResult() {
-        if (finishedSize > 0 && buffer.getBytes()[lastMessageOffset] == 'C') {
+        if (endsWithResult()) {
             finishedSize = lastMessageOffset;
         } else if (finishedSize == 0 && !deferrals.isEmpty()) {
             deferrals.removeLast();

@@ -59,6 +59,7 @@ final class QueryHandler implements AutoCloseable {
 
     private long bindCount;
     private int unaccountedStatementCount;
+    private boolean hasUsedRowLimit;
 
     QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer, HeapAccount messageAccount) {
         this.session = session;
@@ -257,6 +258,7 @@ final class QueryHandler implements AutoCloseable {
         String name = reader.readString();
         int maxRowCount = reader.readInt();
         reader.expectEnd();
+        hasUsedRowLimit |= maxRowCount > 0;
         if (isCursor(name)) {
             executeCursor(name, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
             return;
@@ -316,6 +318,11 @@ final class QueryHandler implements AutoCloseable {
             closePortals();
         }
         session.finishImplicitTransaction();
+    }
+
+    /** Returns whether any Execute of this connection has limited its rows. */
+    boolean hasUsedRowLimit() {
+        return hasUsedRowLimit;
     }
 
     boolean hasDeferredPortals() {

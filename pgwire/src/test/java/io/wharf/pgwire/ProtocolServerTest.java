@@ -99,6 +99,39 @@ class ProtocolServerTest {
     }
 
     @Test
+    void errorOfCommitReplacesResponseToCloseOrEmptyQuery() throws IOException {
+        RawClient client = openSession();
+        assertThat(client.addPortal("", "conflict")
+                        .addMessage('E', "", 0)
+                        .addMessage('C', "Sevicted")
+                        .addMessage('S')
+                        .exchangeMessages())
+                .doesNotContain("3")
+                .endsWith("E 40001", "Z I");
+        assertThat(client.addPortal("", "conflict")
+                        .addMessage('E', "", 0)
+                        .addPortal("", "")
+                        .addMessage('E', "", 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .doesNotContain("I")
+                .endsWith("E 40001", "Z I");
+    }
+
+    @Test
+    void errorOfCommitAfterFlushEndsOnlyAConnectionWithoutRowLimits() throws IOException {
+        for (int rowLimit : List.of(0, 100)) {
+            assertThat(openSession()
+                            .addPortal("", "conflict")
+                            .addMessage('E', "", rowLimit)
+                            .addMessage('H')
+                            .addMessage('S')
+                            .exchangeMessages())
+                    .endsWith("E 40001", rowLimit == 0 ? "closed" : "Z I");
+        }
+    }
+
+    @Test
     void errorOfCommitReplacesResultThatFillsTheBuffer() throws IOException {
         RawClient client = openSession();
         // Each ParseComplete has 5 bytes, and the buffer is sent at 32 KiB.
