@@ -137,7 +137,7 @@ class CsvAmbiguityTest {
             TIME        | 10:00:00 PM +00:00           | 22:00:00
             TIME        | T10:00:00.5Z                 | 10:00:00.5
             TIME        | 1899-12-30 10:00pm           | 22:00:00
-            INTERVAL    | -1 years 0 mons 0.0 secs     | -1 years
+            INTERVAL    | -1 years 0 mons 0,0 secs     | -1 years
             INTERVAL    | @ 1 hour 30 mins ago         | -01:30:00
             """)
     void convertsUnambiguousValue(TypeKind kind, String value, String expected) {
