@@ -9,6 +9,8 @@
 **Fix.** A node below its reserve compacts the tables of its content, which drops the blob files without live content. If over a tenth of the others is garbage,
 it rewrites as many of the oldest as fit.
 
+**Failed attempt.** A compaction could at first write half of the free space. A model-run tester saw three nodes on one disk take all of it.
+
 **Cost.** Such a node compacts for up to a tenth of the time.
 
 **Limit.** If neither the tables nor the live content fit into the free space, the node does not compact, because a failed write would stop it. More disk space is then needed.

@@ -187,9 +187,9 @@ final class NodeDirectory {
         return getUsableBytes() - sizeBytes >= config.reservedBytes() / 4;
     }
 
-    /** Returns how much a compaction may write in order to free space. It leaves half of what metadata can still use. */
+    /** Returns how much a compaction may write in order to free space. The three nodes of a local cluster share a disk, and may compact at once. */
     long getMaxReclamationBytes() {
-        return (getUsableBytes() - config.reservedBytes() / 16) / 2;
+        return (getUsableBytes() - config.reservedBytes() / 16) / 4;
     }
 
     boolean hasSpaceForBallots() {
