@@ -42,5 +42,6 @@ SELECT id, (SELECT t FROM (SELECT id, ntile(200) OVER (ORDER BY id) AS t FROM de
 -- An empty grouping set above ties, also for an outer row without matches.
 SELECT d.id, r.* FROM depots d, LATERAL (SELECT code, count(*), grouping(code), max(depot_id + d.id) FROM (SELECT * FROM parcels WHERE depot_id = d.id * 150 ORDER BY code LIMIT 2) p GROUP BY ROLLUP (code)) r WHERE d.id < 5 ORDER BY 1, 2;
 SELECT id, (SELECT sum(n) FROM (SELECT count(*) AS n FROM numbered WHERE ordinal < d.id GROUP BY GROUPING SETS ((), (rating), ())) r) FROM depots d WHERE id < 5 ORDER BY 1;
+SELECT d.id, r.* FROM depots d, LATERAL (SELECT rating, string_agg(code, ',' ORDER BY id), percentile_disc(0.5) WITHIN GROUP (ORDER BY id), sum(1) FROM (SELECT * FROM depots WHERE id < d.id ORDER BY code LIMIT 3) q GROUP BY ROLLUP (rating)) r WHERE d.id < 6 ORDER BY 1, 2;
 DELETE FROM parcels p WHERE EXISTS (SELECT FROM sampled s WHERE s.id = p.depot_id);
 SELECT count(*), count(DISTINCT depot_id) FROM parcels;

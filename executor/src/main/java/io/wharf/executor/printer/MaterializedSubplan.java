@@ -20,7 +20,11 @@ record MaterializedSubplan(Plan.CommonTable table, Plan scan) {
         List<Plan.Assignment> outputs = new ArrayList<>();
         for (Symbol output : subplan.outputs()) {
             Expression value = new Expression.Constant(output.type(), null);
-            if (neededSymbols.contains(output)) {
+            if (subplan instanceof Plan.Project project
+                    && project.assignments().get(outputs.size()).expression() instanceof Expression.Constant constant) {
+                // DuckDB requires a constant, not a stored column, as the separator or percentile of an aggregate.
+                value = constant;
+            } else if (neededSymbols.contains(output)) {
                 storedSymbols.add(output);
                 scannedSymbols.add(createSymbol.apply(output.type()));
                 value = new Expression.Column(scannedSymbols.getLast());
