@@ -5,13 +5,17 @@
 
 **Cause.** The query and its unchanged write are two plans, often on different executors. Only the ties of the outermost `LIMIT` were broken.
 
-**Fix.** `TieBreakers` adds the input columns as sort keys to each limit, `DISTINCT ON`, window and aggregate of both plans that chooses among ties.
+**Fix.** If the `FROM` clause is one table and a subquery that is not repeatable selects its rows, the statement runs once. `ReturningRowLock`
+passes the row address and the table's columns through the query's plan, which becomes a write whose `RETURNING` rows are the result.
 
-**Cost.** In such a statement, a subquery with `LIMIT` and no `ORDER BY` reads all its rows, and the columns of a tied subquery are computed even if nothing reads them.
+**Failed attempt.** Adding the input columns as sort keys to every operator that chooses among ties. A model-run tester of plans showed that this
+changed the row of `preferred UNION ALL fallback LIMIT 1`, raised the errors of a view's unread columns, and made `string_agg` fail with 0A000.
+It also could not settle `nth_value` or `any_value(DISTINCT ...)`. It was removed.
 
-**Still open.** Sort keys cannot settle every choice. They would change the peers in the `RANGE` or `GROUPS` frame of `nth_value`,
-`last_value` or `array_agg`; `RowLockKnownIssuesTest` shows that case. They also leave out ties that differ only in JSON or arrays, an
-unsorted `LIMIT` over a set-returning function or beside a sorted or recursive common table, and the last digits of float sums. A complete fix
-would write the keys that the query returns. That reverses the order of the two plans, and was not attempted.
+**Cost.** Such a result is held on the heap under the limit of `RETURNING` rows instead of streaming. Its write is not split among nodes, and
+a catch-up cannot recompute single keys of it.
+
+**Still open.** With a join or a set-returning function, the statement still runs twice; `RowLockKnownIssuesTest` shows the join. A write has one
+table and returns one row for each changed row, whereas such a result can repeat a table row or lock several tables.
 
 **Test.** `TiedRowLockTest`.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RowLockKnownIssuesTest {
     @Test
     @KnownIssue(failurePattern = "Expecting code to raise a throwable")
-    void locksRowThatWindowChoosesAmongPeers(@TempDir Path directory) throws Exception {
+    void locksRowThatJoinedSubqueryChoosesAmongTies(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest");
                 Connection locker = cluster.openConnection("ingest-0");
                 Connection writer = cluster.openConnection("ingest-0");
@@ -28,7 +28,7 @@ class RowLockKnownIssuesTest {
             for (int run = 0; run < 5; run++) {
                 try (ResultSet rows = query.executeQuery("""
                         SELECT id, attempt_count FROM jobs
-                        WHERE id IN (SELECT nth_value(id, 7) OVER (ORDER BY priority DESC) FROM jobs WHERE id > 140000) FOR UPDATE""")) {
+                        JOIN (SELECT id FROM jobs WHERE id > 104000 ORDER BY priority DESC LIMIT 1) tied USING (id) FOR UPDATE OF jobs""")) {
                     assertThat(rows.next()).isTrue();
                     update.execute("UPDATE jobs SET attempt_count = attempt_count + 1 WHERE id = " + rows.getInt(1));
                 }

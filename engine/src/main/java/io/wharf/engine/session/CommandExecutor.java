@@ -25,6 +25,7 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.explain.PlanText;
+import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
@@ -38,6 +39,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the statements of one session that read or write its database. */
@@ -53,18 +55,23 @@ final class CommandExecutor {
 
     /** An error that DDL on another node may just have resolved is reported only after a head confirmation. */
     StatementHandle prepareStatement(SharedStatement statement, List<SqlType> parameterTypes) {
+        return prepareStatement(statement, parameterTypes, UnaryOperator.identity());
+    }
+
+    private StatementHandle prepareStatement(
+            SharedStatement statement, List<SqlType> parameterTypes, UnaryOperator<BindEnvironment> adjustEnvironment) {
         if (statement.createsTemporaryRelation()) {
             session.enableTemporarySchema();
         }
         Transaction transaction = session.transactions.getTransaction();
         try {
-            return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
+            return bindStatement(statement, transaction.peekCatalog(false), parameterTypes, adjustEnvironment);
         } catch (WharfException e) {
             if (!transaction.canAdvanceSnapshot() || !dependsOnCatalog(e)) {
                 throw e;
             }
         }
-        return bindStatement(statement, transaction.peekCatalog(true), parameterTypes);
+        return bindStatement(statement, transaction.peekCatalog(true), parameterTypes, adjustEnvironment);
     }
 
     static boolean dependsOnCatalog(WharfException bindError) {
@@ -72,13 +79,19 @@ final class CommandExecutor {
     }
 
     private StatementHandle bindStatement(
-            SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
+            SharedStatement statement,
+            SchemaCatalog catalog,
+            List<SqlType> parameterTypes,
+            UnaryOperator<BindEnvironment> adjustEnvironment) {
         StatementHandle handle = session.bindInEnvironment(
                 catalog,
                 session.settings.getValues(),
                 new SearchPathFilter(session.access, false),
                 environment -> new StatementHandle(
-                        statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
+                        statement,
+                        adjustEnvironment.apply(environment),
+                        parameterTypes,
+                        point -> openVersionUnbound(point, catalog)));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
@@ -104,9 +117,7 @@ final class CommandExecutor {
         StatementHandle statement = run.getStatement();
         return switch (statement.getLastPlan().getCommand()) {
             case Command.Query _ ->
-                Results.createCounted(
-                        "SELECT",
-                        startLockingQuery(run, statement.getSharedStatement().getRowLocks(), endsTransaction));
+                startLockingQuery(run, statement.getSharedStatement().getRowLocks(), endsTransaction);
             case Command.CopyTo _ -> executeCopyTo(run, endsTransaction);
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
@@ -116,25 +127,32 @@ final class CommandExecutor {
                 yield executeStatement(
                         target, evaluateArguments(run, execute, target.getParameterTypes()), endsTransaction);
             }
-            default -> {
-                Transaction transaction = session.transactions.getTransaction();
-                WriteStatement write = executeWrite(run, endsTransaction);
-                session.activeStatement.stopTimeout();
-                yield Results.createForWrite(write, transaction.prefersWithheldResults());
-            }
+            default -> executeWriteForResult(run, endsTransaction);
         };
     }
 
-    /** Runs the writes {@code rowLocks} and then starts the query, all on one snapshot. */
-    private RowStream startLockingQuery(StatementRun run, List<SharedStatement> rowLocks, boolean endsTransaction) {
+    private StatementResult executeWriteForResult(StatementRun run, boolean endsTransaction) {
+        Transaction transaction = session.transactions.getTransaction();
+        WriteStatement write = executeWrite(run, endsTransaction);
+        session.activeStatement.stopTimeout();
+        return Results.createForWrite(write, transaction.prefersWithheldResults());
+    }
+
+    /** Runs the writes {@code rowLocks} and then starts the query, all on one snapshot. A write that returns rows replaces the query. */
+    private StatementResult startLockingQuery(
+            StatementRun run, List<SharedStatement> rowLocks, boolean endsTransaction) {
         if (rowLocks.isEmpty()) {
-            return startQuery(run, endsTransaction);
+            return Results.createCounted("SELECT", startQuery(run, endsTransaction));
         }
 
-        StatementHandle lock =
-                prepareStatement(rowLocks.getFirst(), run.getStatement().getParameterTypes());
+        StatementHandle lock = prepareStatement(
+                rowLocks.getFirst(), run.getStatement().getParameterTypes(), run.getStatement()::applyLiteralTimeZone);
         StatementRun lockRun = new StatementRun(session, lock, run.getParameters(), run.getCancellation());
         lockRun.requireWritable("SELECT FOR UPDATE");
+        if (lock.getResultColumns() != null) {
+            run.getStatement().requireResultColumns(lock.getResultColumns());
+            return Results.createForLockingQuery(executeWriteForResult(lockRun, endsTransaction));
+        }
         executeWrite(lockRun, false);
         return session.transactions
                 .getTransaction()

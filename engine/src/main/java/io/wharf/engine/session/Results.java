@@ -48,6 +48,23 @@ final class Results {
         }
     }
 
+    private record LockingQuery(StatementResult writeResult) implements StatementResult {
+        @Override
+        public RowStream getRows() {
+            return writeResult.getRows();
+        }
+
+        @Override
+        public String getCommandTag(long sentRowCount) {
+            return "SELECT " + sentRowCount;
+        }
+
+        @Override
+        public boolean tryWithhold() {
+            return writeResult.tryWithhold();
+        }
+    }
+
     private Results() {}
 
     static StatementResult createEmpty(String commandTag) {
@@ -64,6 +81,11 @@ final class Results {
         }
         WriteOutcome outcome = statement.reportOutcome();
         return createBuffered(outcome.commandTag(), outcome.listReturnedRows());
+    }
+
+    /** Returns {@code writeResult} with the command tag of a query. */
+    static StatementResult createForLockingQuery(StatementResult writeResult) {
+        return new LockingQuery(writeResult);
     }
 
     /** The tag is {@code commandName} followed by the number of rows that were sent. */

@@ -74,13 +74,18 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
-        BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
+        BindEnvironment environment = applyLiteralTimeZone(sessionEnvironment);
         if (!plan.isValidFor(environment)) {
             BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());
             plan = newPlan;
         }
         return plan;
+    }
+
+    /** Returns {@code environment} with the literal time zone in which this statement was prepared. */
+    public BindEnvironment applyLiteralTimeZone(BindEnvironment environment) {
+        return environment.withLiteralTimeZone(literalTimeZone);
     }
 
     /** Makes this EXECUTE statement describe the rows of {@code target}. */

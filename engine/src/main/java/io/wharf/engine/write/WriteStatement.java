@@ -21,7 +21,9 @@ import io.wharf.executor.point.SourceRows;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.DatabaseState;
 import io.wharf.table.Workspace;
@@ -450,10 +452,22 @@ public final class WriteStatement {
     }
 
     private void setOutcome(WriteOutcome newOutcome) {
-        if (reported && !newOutcome.isIndistinguishableFrom(getOutcome(), isSmall())) {
+        if (reported && !newOutcome.isIndistinguishableFrom(getOutcome(), isSmall() || isSortedUpdate())) {
             throw createResultConflict();
         }
         outcome = newOutcome;
+    }
+
+    /** Returns whether this is the write of a SELECT FOR UPDATE that returns its rows in the order of ORDER BY. */
+    private boolean isSortedUpdate() {
+        if (!(plan.getCommand() instanceof Write write) || write.kind() != Write.Kind.UPDATE) {
+            return false;
+        }
+        Plan node = write.changes();
+        while (node instanceof Plan.Project || node instanceof Plan.Limit || node instanceof Plan.With) {
+            node = Plans.getInputs(node).getLast();
+        }
+        return node instanceof Plan.Sort;
     }
 
     private WharfException createResultConflict() {

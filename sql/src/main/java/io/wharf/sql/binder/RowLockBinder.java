@@ -10,6 +10,7 @@ import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.ArrayList;
@@ -30,21 +31,24 @@ record RowLockBinder(BindContext context, StatementSyntax.LockingQuery syntax) {
         if (Plans.isVolatile(query.plan())) {
             throw WharfException.createUnsupported("FOR UPDATE with a volatile function");
         }
-        return new Command.Query(TieBreakers.addSortKeys(query.plan()), query.columns());
+        return query;
     }
 
+    /** If the write has RETURNING columns, its rows replace those of the query, whose own run might select other rows. */
     Write bindLock(TableSyntax.NamedTable table) {
         if (table.alias() != null && !table.alias().columnNames().isEmpty()) {
             throw WharfException.createUnsupported("FOR UPDATE of a table with column aliases");
         }
-        ExpressionSyntax where = !isLimited() && getSelect().from().equals(List.of(table))
-                ? getSelect().where()
-                : createKeyCondition(table);
+        boolean readsOneTable = getSelect().from().equals(List.of(table));
+        ExpressionSyntax where = !isLimited() && readsOneTable ? getSelect().where() : createKeyCondition(table);
         Write write = WriteBinder.bindWrite(
                 context,
                 new WriteSyntax(
                         syntax.query().with(), table, new WriteSyntax.Update(List.of(), List.of(), where), List.of()));
-        return write.withChanges(TieBreakers.addSortKeys(write.changes()));
+        return readsOneTable && !Determinism.isRepeatable(write.changes())
+                ? ReturningRowLock.tryCreateWrite(context, bindQuery(), isLimited())
+                        .orElse(write)
+                : write;
     }
 
     /** Returns {@code key IN (SELECT key FROM (query))}. The query keeps its select list, which ORDER BY may refer to. */

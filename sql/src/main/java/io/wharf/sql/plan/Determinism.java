@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether two runs of a plan on one snapshot yield the same rows. */
 public final class Determinism {
     /** The window functions whose result does not depend on the order of peer rows. */
-    public static final Set<String> PEER_INSENSITIVE_FUNCTIONS =
+    private static final Set<String> PEER_INSENSITIVE_FUNCTIONS =
             Set.of("rank", "dense_rank", "percent_rank", "cume_dist", "count", "sum", "avg", "min", "max");
 
     /** The aggregates whose result does not depend on the order of their rows. */
