@@ -22,5 +22,7 @@ key would read whole tables.
 
 **Cost.** `EXISTS` over such a subquery no longer narrows the outer scan, and a join input with a tied `LIMIT` inside is computed whole.
 On large tables, they then run on the general executor. A unique sort key restores the old plans.
+A float sum, a `DISTINCT ON` or a lateral top-1 in such a subquery has the same effect. On a loaded machine with a million rows, a model-run tester
+of plans measured 21 to 65 ms instead of 2 to 7 ms. A key lookup has a planner of its own, so it cannot use the shared first result.
 
 **Test.** `TiedSubplanTest` and `SharedSubqueryTest`.
