@@ -13,12 +13,22 @@ A model-run tester of the fix found the same error above a filter, in subquery e
 The second run also moves columns above `UNION ALL`, the nullable side of an outer join and the scans of a `WITH` query. Where a sort, a grouping, a `UNION` or a lateral subquery
 reads the column, `GuardPushdown` applies the conditions that cannot fail below it. A data exception of the local executor leads to the same runs.
 
-A query that has produced a batch cannot run again. So a column that only passes joins and filters on its way to the result is always computed late. That changes no condition,
-and costs one evaluation for each row of the result. Skipping the returned rows in a second run was rejected, since the order of a parallel join varies.
+**Failed attempts.** A query that has produced a batch cannot run again. Skipping the returned rows in a second run was rejected, since the order of a parallel join varies.
 
-**Limit.** The error remains if a sort, a grouping, a `UNION`, a `LIMIT` or a subquery comes between the column and the join that removes the row, and if a condition or an aggregate reads the column
-after the query has produced a batch. It [shows no hidden value](bug-error-shows-hidden-value.md).
+Computing the columns of a streamed result late in every first run avoided the error. It was undone, since a model-run tester of plans measured these times on a loaded machine:
 
-**Cost.** Copying a million rows joined with a small table's numeric quotient took 1.1 s instead of 0.55 s. A query with such a column and a true data exception runs up to three times before it fails. Some queries succeed that fail in PostgreSQL, which computes all columns of a materialized `WITH` query.
+| Query | Early | Late |
+|---|---|---|
+| A million rows joined with 200 that compute `(document::jsonb ->> 'k7')::int` of 1 kB | 183 ms | 5,007 ms |
+| The same with a cast of a regular expression's match | 89 ms | 2,887 ms |
+| A filter or join above a `UNION ALL` of 12 branches with 12 casts | 45 ms | 262 ms |
+| The same with 60 branches | 259 ms | Over 6 s |
 
-**Tests.** `late_projections.sql` of `DifferentialTest`, and `LateProjectionTest`, whose `ignoresErrorOfRemovedRowInAggregateAfterOtherRows` is expected to fail.
+A union grows quadratically, since each branch gets a NULL for each operand of the others. So the second run crosses a union only if its columns times the square of its branches are at most 2,000.
+
+**Limit.** The error remains after the query has produced a batch, and if a sort, a grouping, a `UNION`, a larger `UNION ALL`, a `LIMIT` or a subquery comes between the column and the join that removes the row.
+It [shows no hidden value](bug-error-shows-hidden-value.md).
+
+**Cost.** A query with such a column and a true data exception runs up to three times before it fails, the last time with the slower plan. Some queries succeed that fail in PostgreSQL, which computes all columns of a materialized `WITH` query.
+
+**Tests.** `late_projections.sql` of `DifferentialTest`, and `LateProjectionTest`, whose `ignoresErrorOfRemovedRow...` tests are expected to fail.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * DuckDB computes a subquery's columns before a join, also for rows that the join removes. After a data exception that precedes
  * the first row, the query runs again with {@link LateProjections}. That plan is not the default, since it computes a column for
- * each match. A query cannot run again once it has returned rows, so the columns of a streamed result are always computed late.
+ * each match.
  */
 final class LateProjectionQuery implements PreparedQuery {
     private final QueryExecutor executor;
@@ -28,7 +28,7 @@ final class LateProjectionQuery implements PreparedQuery {
         this.executor = executor;
         this.plan = plan;
         this.mayChangeSettings = SideEffectColumns.hasSideEffect(plan);
-        this.query = executor.prepareQuery(LateProjections.rewriteResultColumns(plan));
+        this.query = executor.prepareQuery(plan);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.wharf.executor.rewrite;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.executor.local.LiveSymbols;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -18,12 +17,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Moves the computed columns that can reject their input above joins and filters, where PostgreSQL evaluates them. */
 public final class LateProjections {
     /** Bounds the growth of nested definitions, which are substituted into each other. */
     static final int MAX_DEFERRED_NODE_COUNT = 200;
+
+    /** Bounds the growth of a union, in which each branch has a NULL for each operand of the other branches. */
+    private static final int MAX_UNION_VALUE_COUNT = 2000;
 
     private static final int FIRST_SYMBOL_ID = 1 << 24;
     private static final Set<TypeKind> EARLY_OPERAND_KINDS = Set.of(TypeKind.TEXT, TypeKind.JSON, TypeKind.JSONB);
@@ -38,21 +39,11 @@ public final class LateProjections {
     /** {@code outputs} are the original outputs of a common table. */
     private record DeferredTable(Deferred query, List<Symbol> outputs) {}
 
-    private final boolean movesOnlyResultColumns;
-    /** Excludes the unread columns of a plan that may succeed without moving them. */
-    private final Predicate<Symbol> isCandidate;
-
-    /** The symbols that must be computed where they are defined. A node adds to them before its inputs are visited. */
-    private final Set<Symbol> pinnedSymbols = new HashSet<>();
-
     private final Map<Integer, DeferredTable> tablesById = new HashMap<>();
     private int nextSymbolId = FIRST_SYMBOL_ID;
     private boolean skipsRows;
 
-    private LateProjections(Plan plan, boolean movesOnlyResultColumns) {
-        this.movesOnlyResultColumns = movesOnlyResultColumns;
-        this.isCandidate = movesOnlyResultColumns ? LiveSymbols.findLiveSymbols(plan)::contains : _ -> true;
-    }
+    private LateProjections() {}
 
     /** Moves all such columns, also into conditions. Returns empty if none would be computed for fewer rows. */
     public static Optional<Plan> rewritePlan(Plan plan) {
@@ -60,22 +51,9 @@ public final class LateProjections {
             return Optional.empty();
         }
         Plan guarded = GuardPushdown.rewritePlan(plan);
-        LateProjections rewriter = new LateProjections(guarded, false);
+        LateProjections rewriter = new LateProjections();
         Plan rewritten = rewriter.computeOutputs(guarded);
         return rewriter.skipsRows || !guarded.equals(plan) ? Optional.of(rewritten) : Optional.empty();
-    }
-
-    /**
-     * Moves only the columns that no condition, subquery, sort or aggregation reads on their way to the result. So the joins and
-     * filters stay as they are, and each moved column is computed for the rows of the result.
-     */
-    public static Plan rewriteResultColumns(Plan plan) {
-        if (!isRewritable(plan)) {
-            return plan;
-        }
-        LateProjections rewriter = new LateProjections(plan, true);
-        Plan rewritten = rewriter.computeOutputs(plan);
-        return rewriter.skipsRows ? rewritten : plan;
     }
 
     private static boolean isRewritable(Plan plan) {
@@ -100,12 +78,6 @@ public final class LateProjections {
         return new Symbol(nextSymbolId++, type);
     }
 
-    private void pinSymbols(Set<Symbol> symbols) {
-        if (movesOnlyResultColumns) {
-            pinnedSymbols.addAll(symbols);
-        }
-    }
-
     private Plan computeOutputs(Plan plan) {
         Deferred deferred = deferColumns(plan, false);
         List<Plan.Assignment> assignments = plan.outputs().stream()
@@ -123,19 +95,11 @@ public final class LateProjections {
 
     /** {@code isFiltered} is whether the definitions of the result can move above a join or a filter. */
     private Deferred deferColumns(Plan original, boolean isFiltered) {
-        Plan plan = movesOnlyResultColumns ? original : Plans.mapExpressions(original, this::rewriteSubqueries);
+        Plan plan = Plans.mapExpressions(original, this::rewriteSubqueries);
         return switch (plan) {
-            case Plan.Project project -> {
-                for (Plan.Assignment assignment : project.assignments()) {
-                    if (pinnedSymbols.contains(assignment.symbol())
-                            || !Expressions.isRepeatable(assignment.expression())) {
-                        pinSymbols(Expressions.getReferencedSymbols(assignment.expression()));
-                    }
-                }
-                yield deferAssignments(deferColumns(project.input(), isFiltered), project.assignments());
-            }
+            case Plan.Project project ->
+                deferAssignments(deferColumns(project.input(), isFiltered), project.assignments());
             case Plan.Filter filter -> {
-                pinSymbols(Plans.getReferencedSymbols(filter));
                 Deferred input = deferColumns(filter.input(), true);
                 skipsRows |= !input.definitions.isEmpty();
                 yield new Deferred(
@@ -144,34 +108,30 @@ public final class LateProjections {
             }
             case Plan.Join join when !join.ordered() -> deferAboveJoin(join);
             case Plan.SetOperation union
-            when isFiltered && union.operator() == Plan.SetOperator.UNION && union.all() -> deferAboveUnion(union);
+            when isFiltered && union.operator() == Plan.SetOperator.UNION && union.all() && isSmallUnion(union) ->
+                deferAboveUnion(union);
             case Plan.With with -> {
                 List<Plan.CommonTable> tables = new ArrayList<>();
-                with.tables().forEach(table -> tables.add(movesOnlyResultColumns ? table : deferTableColumns(table)));
+                with.tables().forEach(table -> tables.add(deferTableColumns(table)));
                 Deferred input = deferColumns(with.input(), isFiltered);
                 yield new Deferred(new Plan.With(tables, input.rows), input.definitions);
             }
             case Plan.CommonTableScan scan when tablesById.containsKey(scan.id()) -> deferAboveScan(scan);
-            default ->
-                new Deferred(
-                        movesOnlyResultColumns && !streamsRows(plan)
-                                ? plan
-                                : Plans.mapInputs(plan, this::computeOutputs),
-                        Map.of());
+            default -> new Deferred(Plans.mapInputs(plan, this::computeOutputs), Map.of());
         };
     }
 
-    /** Returns whether {@code node} can return rows before it has read all of its input. */
-    private static boolean streamsRows(Plan node) {
-        return switch (node) {
-            case Plan.Limit _ -> true;
-            case Plan.SetOperation set -> set.operator() == Plan.SetOperator.UNION && set.all();
-            case Plan.Window window ->
-                window.calls().stream()
-                        .allMatch(call ->
-                                call.partitionBy().isEmpty() && call.orderBy().isEmpty());
-            default -> false;
-        };
+    private static boolean isSmallUnion(Plan.SetOperation union) {
+        long branchCount = countSetOperations(union) + 1;
+        return branchCount * branchCount * union.outputs().size() <= MAX_UNION_VALUE_COUNT;
+    }
+
+    private static long countSetOperations(Plan plan) {
+        long operationCount = plan instanceof Plan.SetOperation ? 1 : 0;
+        for (Plan input : Plans.getInputs(plan)) {
+            operationCount += countSetOperations(input);
+        }
+        return operationCount;
     }
 
     private Deferred deferAssignments(Deferred input, List<Plan.Assignment> originalAssignments) {
@@ -182,9 +142,7 @@ public final class LateProjections {
             Expression value = Expressions.replaceColumns(assignment.expression(), input.definitions);
             skipsRows |= !value.equals(assignment.expression())
                     && Expressions.anyMatch(assignment.expression(), Expression.Case.class::isInstance);
-            if (isCandidate.test(assignment.symbol())
-                    && !pinnedSymbols.contains(assignment.symbol())
-                    && Expressions.mayRejectInput(value)
+            if (Expressions.mayRejectInput(value)
                     && Expressions.isRepeatable(value)
                     && !Expressions.getReferencedSymbols(value).isEmpty()
                     && EvaluationBarriers.countNodes(value) <= MAX_DEFERRED_NODE_COUNT) {
@@ -217,8 +175,6 @@ public final class LateProjections {
     }
 
     private Deferred deferAboveJoin(Plan.Join join) {
-        pinSymbols(Plans.getReferencedSymbols(join));
-        pinSymbols(join.lateral() ? Plans.getFreeSymbols(join.right()) : Set.of());
         boolean isFull = join.kind() == Plan.JoinKind.FULL;
         Deferred left = deferJoinInput(join.left(), isFull || join.kind() == Plan.JoinKind.RIGHT);
         Plan rightInput = join.lateral()
@@ -263,12 +219,6 @@ public final class LateProjections {
     private Deferred deferAboveUnion(Plan.SetOperation union) {
         List<Symbol> leftOutputs = union.left().outputs();
         List<Symbol> rightOutputs = union.right().outputs();
-        for (int index = 0; index < leftOutputs.size(); index++) {
-            Symbol output = union.outputs().get(index);
-            if (pinnedSymbols.contains(output) || !isCandidate.test(output)) {
-                pinSymbols(Set.copyOf(List.of(leftOutputs.get(index), rightOutputs.get(index))));
-            }
-        }
         Deferred left = deferColumns(union.left(), true);
         Deferred right = deferColumns(union.right(), true);
         if (left.definitions.isEmpty() && right.definitions.isEmpty()) {
