@@ -7,4 +7,6 @@
 **Cause.** Nothing limits the deletion masks of a running owner. Each clone also retains about as many bytes again that the node does not count.
 The suspicion is that its file descriptors keep the whole log entry in the heap.
 
-**Attempts.** None yet, and no test shows it.
+**Attempts.** None.
+
+**Test.** `FollowerHeapTest.ownerBoundsItsDeletionMasks` shows the missing limit, and is expected to fail.

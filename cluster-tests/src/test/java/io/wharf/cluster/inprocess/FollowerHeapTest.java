@@ -63,10 +63,19 @@ class FollowerHeapTest extends InProcessCluster {
         }
     }
 
-    /** A random half of the rows is deleted, so no encoding of the masks takes less than one bit for each row. */
     @Test
     void followerBoundsItsDeletionMasks() {
-        CounterTable writer = owner.createCounters("deletions");
+        assertMasksAreBounded(owner.createCounters("deletions"));
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the bytes of deletion masks")
+    void ownerBoundsItsDeletionMasks() {
+        assertMasksAreBounded(follower.createCounters("deletions"));
+    }
+
+    /** A random half of the rows is deleted, so no encoding of the masks takes less than one bit for each row. */
+    private void assertMasksAreBounded(CounterTable writer) {
         writer.putRange(0, 2_000_000, 1);
         long tableId = deleteRandomRows(writer);
         try (PinnedSnapshot snapshot = follower.openCounters("deletions").acquireSnapshot()) {

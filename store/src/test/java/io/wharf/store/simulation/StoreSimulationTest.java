@@ -36,7 +36,7 @@ class StoreSimulationTest {
             138L);
 
     /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
-    private static Summary runSeed(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
+    static Summary runSeed(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
         try {
             return CompletableFuture.supplyAsync(
                             () -> new StoreSimulation(seed, bug, hasPartialDiskFaults).runSimulation(),
