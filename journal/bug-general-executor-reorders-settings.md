@@ -15,7 +15,8 @@
 Marking it inside scalar subqueries moved queries that the local executor answered correctly to DuckDB, which runs the subquery first.
 
 **Limit.** A subquery expression can miss a change of the enclosing query. Calls in different clauses or query levels, or in a column with a subquery or `ANY`, are ordered by batch and not by row.
+The calls of a select list run before its `ORDER BY`, and after it in PostgreSQL, so another row's value remains. No fix for that was attempted.
 
 **Cost.** A `current_setting` that the statement may change is called for each row, and selects no index or file.
 
-**Tests.** `setting_calls.sql` of `DifferentialTest`. `QueryKnownIssuesTest.subqueryReadsSettingThatOuterQueryChanges` is expected to fail.
+**Tests.** `setting_calls.sql` of `DifferentialTest`. `QueryKnownIssuesTest.subqueryReadsSettingThatOuterQueryChanges` and `changesSettingAfterSort` are expected to fail.

@@ -1,18 +1,14 @@
-# NULLIF of varchar and char(n) had the wrong type
+# NULLIF of varchar and char(n) has the wrong type
 
-**Found by** a model-run tester.
+**Found by** a model-run tester. It is open.
 
-**Symptoms.** The result was `text` without trailing spaces. In PostgreSQL it is `bpchar`, which shows them and ignores them in comparisons.
+**Symptoms.** The result is `text` without trailing spaces. In PostgreSQL it is `bpchar`, which shows them and ignores them in comparisons.
+A `char(n)` value that `COALESCE` mixes with the result loses its padding too.
 
-**Cause.** The binder converted the operand of the `bpchar` equality to `text`.
+**Cause.** The binder converts the operand of the `bpchar` equality to `text`.
 
-**Fix.** The result is `bpchar`. Since that type is stored without trailing spaces, `TrailingSpaces` keeps them where a query only returns the value.
-`CREATE TABLE AS` still makes a `text` column, because a table cannot have a `bpchar` one. All other pairs of string, number and time types that PostgreSQL accepts had its type and values.
+**Failed attempts.** A `bpchar` result is stored without trailing spaces, so it kept them only where a query just returned the value. It also made
+`coalesce(nullif(v, c), c)` get 0A000 under `LIKE` or `concat`, like other mixed `char` lengths, so it was undone.
+Keeping the spaces in the arguments of `concat` and `LIKE` made them differ from the same expression in `GROUP BY`, which gave 42803.
 
-**Failed attempt.** Keeping the spaces in the arguments of `concat` and `LIKE` made them differ from the same expression in `GROUP BY`, which gave 42803.
-
-**Limit.** The spaces are still lost if the value is formatted, pattern matched, sorted, grouped or in a set operation, and in `RETURNING`.
-
-**Cost.** A view that an earlier version created has a `text` column there, so `CREATE OR REPLACE VIEW` needs a cast to `text`.
-
-**Tests.** `nullif_types.sql` of `DifferentialTest`. `QueryKnownIssuesTest.formatsTrailingSpacesOfNullIfWithChar` is expected to fail.
+**Test.** `QueryKnownIssuesTest.formatsTrailingSpacesOfNullIfWithChar` is expected to fail.

@@ -26,13 +26,17 @@ class LateProjectionTest {
     private static final int BRANCH_COUNT = 60;
     private static final int CAST_COUNT = 24;
     private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Makes a result larger than DuckDB's streaming buffer, so that the first batch precedes the error. */
+    private static final String WIDE_COLUMNS = joinFormatted("n::bigint + %1$d AS n%1$d", 12, ", ");
+
     private static TestCluster cluster;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         cluster = TestCluster.start(directory, "ingest");
         cluster.executeSql("ingest-0", """
-                CREATE VIEW ratios AS SELECT n % 2 AS parity, 1 / (5000000 - n) AS ratio FROM generate_series(1, 5000000) n;
+                CREATE VIEW ratios AS SELECT n, n % 2 AS parity, 1 / (5000000 - n) AS ratio FROM generate_series(1, 5000000) n;
                 CREATE VIEW odd(parity) AS VALUES (1), (-1)""");
         String branch = "SELECT id, " + joinFormatted("c%d::int", CAST_COUNT, ", ") + " FROM staged WHERE month = %d";
         cluster.executeSql("ingest-0", """
@@ -51,21 +55,22 @@ class LateProjectionTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT ratio FROM ratios JOIN odd USING (parity)",
-                "SELECT ratio FROM ratios WHERE parity IN (SELECT parity FROM odd) LIMIT 3000000",
-                "SELECT ratio FROM (SELECT * FROM ratios UNION ALL SELECT 0, 0) u JOIN odd USING (parity)"
+                "SELECT ratio, %s FROM ratios JOIN odd USING (parity)",
+                "SELECT ratio, %s FROM ratios WHERE parity IN (SELECT parity FROM odd) LIMIT 3000000",
+                "SELECT ratio, %s FROM (SELECT * FROM ratios UNION ALL SELECT 0, 0, 0) u JOIN odd USING (parity)"
             })
     @KnownIssue(failurePattern = "division by zero")
     void ignoresErrorOfRemovedRowAfterOtherRows(String query) throws SQLException {
-        assertThat(countCopiedRows(query)).isEqualTo(ODD_ROW_COUNT);
+        assertThat(countCopiedRows(query.formatted(WIDE_COLUMNS))).isEqualTo(ODD_ROW_COUNT);
     }
 
     @Test
     @KnownIssue(failurePattern = "division by zero")
     void ignoresErrorOfRemovedRowInAggregateAfterOtherRows() throws SQLException {
         assertThat(countCopiedRows("""
-                SELECT parity FROM ratios WHERE parity = 1
-                UNION ALL SELECT max(ratio) FROM ratios JOIN odd USING (parity)""")).isEqualTo(ODD_ROW_COUNT + 1);
+                SELECT parity, %s FROM ratios WHERE parity = 1
+                UNION ALL SELECT max(ratio), %s FROM ratios JOIN odd USING (parity)""".formatted(WIDE_COLUMNS, WIDE_COLUMNS.replace("n::", "max(n)::"))))
+                .isEqualTo(ODD_ROW_COUNT + 1);
     }
 
     @Test

@@ -49,6 +49,30 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "but was: \"3\"")
+    void changesSettingAfterSort() throws SQLException {
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "SELECT set_config('job.step', n::text, false) FROM generate_series(1, 3) n ORDER BY n DESC");
+            try (ResultSet rows = statement.executeQuery("SELECT current_setting('job.step')")) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getString(1)).isEqualTo("1");
+            }
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "but was: \"1.23456\"")
+    void keepsScaleOfCoalesceWithNullInNewTable() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE prices (amount numeric(10, 2));
+                CREATE TABLE copied_prices AS SELECT coalesce(amount, NULL) AS amount FROM prices;
+                INSERT INTO copied_prices VALUES (1.23456)""");
+        assertThat(queryValue("SELECT amount FROM copied_prices")).isEqualTo("1.23");
+    }
+
+    @Test
     @KnownIssue(failurePattern = "integer out of range")
     void inequalityGuardsKeyOfExists() throws SQLException {
         assertThat(queryValue("""

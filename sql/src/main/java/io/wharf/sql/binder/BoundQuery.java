@@ -26,7 +26,7 @@ record BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
     }
 
     Command.Query toCommand(BindContext context) {
-        Plan plan = TrailingSpaces.keepInResult(toPlan(context));
+        Plan plan = toPlan(context);
         List<Symbol> symbols = plan.outputs();
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);
         return new Command.Query(

@@ -105,19 +105,14 @@ final class ConditionalBinder {
     private Expression lowerNullIf(Expression left, Expression right) {
         Expression.Comparison equality = (Expression.Comparison) comparisons.compareValues("=", left, right);
         // The result has the type of the left parameter of the equality operator that PostgreSQL picks.
-        boolean comparesChars = equality.right().type().kind() == TypeKind.CHAR;
         Expression value = context.repeatExpression(
-                switch (comparesChars && left instanceof Expression.Constant && Coercions.isUnknown(left)
-                        ? TypeKind.VARCHAR
-                        : left.type().kind()) {
+                switch (left.type().kind()) {
                     case REAL, DATE, TIMESTAMP -> left;
-                    case VARCHAR ->
-                        comparesChars
-                                ? context.getTextForms()
-                                        .convertNullIfOperand(coercions.coerce(
-                                                left, SqlType.of(TypeKind.VARCHAR), CastContext.IMPLICIT))
-                                : coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
-                    case CHAR -> comparesChars ? left : coercions.coerce(left, SqlType.TEXT, CastContext.IMPLICIT);
+                    case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
+                    case CHAR ->
+                        equality.right().type().kind() == TypeKind.CHAR
+                                ? left
+                                : coercions.coerce(left, SqlType.TEXT, CastContext.IMPLICIT);
                     default -> equality.left();
                 });
         return new Expression.Case(

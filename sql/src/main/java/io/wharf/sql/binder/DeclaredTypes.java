@@ -38,7 +38,6 @@ final class DeclaredTypes {
                                         == TypeKind.CHAR
                         ? symbol.type()
                         : Coercions.removeModifiers(symbol.type()))
-                .map(context.getTextForms()::getStoredType)
                 .toList();
     }
 

@@ -1,11 +1,9 @@
 package io.wharf.sql.binder;
 
 import io.wharf.common.WharfException;
-import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ExpressionSyntax;
-import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.CatalogVectors;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +33,6 @@ final class TextForms {
             "concat_ws");
 
     private boolean hasLostPadding;
-    private boolean hasBpcharNullIf;
 
     void recordCast(SqlType source, SqlType target) {
         SqlType sourceElement = getScalarType(source);
@@ -66,17 +63,6 @@ final class TextForms {
         if (FORMATTING_FUNCTIONS.contains(name) || name.contains("json") || name.contains("~")) {
             argumentTypes.forEach(this::checkType);
         }
-    }
-
-    /** Returns the {@code varchar} operand of a NULLIF as a {@code bpchar}. A constant is not folded, so that {@link TrailingSpaces} applies. */
-    Expression convertNullIfOperand(Expression operand) {
-        hasBpcharNullIf = true;
-        return new Expression.Cast(UNBOUNDED_CHAR, operand, CastContext.IMPLICIT);
-    }
-
-    /** A table cannot have a {@code bpchar} column, so it stores the result of such a NULLIF as text. */
-    SqlType getStoredType(SqlType type) {
-        return hasBpcharNullIf && type.equals(UNBOUNDED_CHAR) ? SqlType.TEXT : type;
     }
 
     /** Throws 0A000 if the text form of {@code source} is inexact and a column of type {@code target} stores it. */
