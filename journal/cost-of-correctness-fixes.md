@@ -35,6 +35,18 @@ A later series had a busy host throughout, and 6 s after the MERGE. In its last 
 | Burst p99, ms | 356, 189, 208 | 163, 112, 123 |
 | Closed loop, 1,000 queries/s | 26, 25, 32 | 25, 30, 32 |
 
+With all fixes and a quiet host, the median commit takes 2 ms longer, and the closed loop has a sixth less throughput.
+
+| | b6e398dd | 8c03c84e |
+|---|---|---|
+| CPU wait, s | 1, 0, 3 | 21, 1, 0 |
+| Ingest p50 after the MERGE, ms | 4.2, 4.1, 5.3 | 6.3, 6.1, 5.6 |
+| Ingest p99 during the MERGE, ms | 14, 17, 24 | 37, 15, 21 |
+| Dashboard p99 during the MERGE, ms | 2.1, 2.1, 2.2 | 2.5, 2.3, 1.8 |
+| MERGE, s | 1.06, 0.98, 1.50 | 1.23, 1.10, 1.20 |
+| Burst p99, ms | 67, 73, 179 | 86, 125, 121 |
+| Closed loop, 1,000 queries/s | 50, 47, 51 | 43, 34, 42 |
+
 ## The realistic profile
 
 After the [verification of cached files](bug-silent-cache-damage.md) and the storage mirror: `bench mixed --rows 5000000`, with 20 s of warm-up, 24 cores for the cluster and 8 for the client.
