@@ -1,9 +1,10 @@
 package io.wharf.pgwire;
 
-import io.wharf.common.HeapBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.engine.admission.HeapAccount;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,21 +19,20 @@ final class ConnectionRegistry {
 
     private final ProtocolOptions options;
     private final Semaphore sessionPermits;
-    private final HeapAccount messageAccount;
-    private final HeapAccount bufferAccount =
-            new HeapAccount("buffers of idle connections", HeapBudget.CONNECTION_BUFFERS.getSizeBytes());
+    private final MemoryAccount messageAccount;
+    private final MemoryAccount bufferAccount = MemoryPool.HEAP.openAccount(MemoryUse.CONNECTION_BUFFERS);
 
     ConnectionRegistry(ProtocolOptions options) {
         this.options = options;
         this.sessionPermits = new Semaphore(options.maxConnectionCount());
-        this.messageAccount = new HeapAccount("large messages and unnamed statements", options.maxMessageHeapBytes());
+        this.messageAccount = MemoryPool.HEAP.openAccount(MemoryUse.MESSAGES, options.maxMessageHeapBytes());
     }
 
-    HeapAccount getBufferAccount() {
+    MemoryAccount getBufferAccount() {
         return bufferAccount;
     }
 
-    HeapAccount getMessageAccount() {
+    MemoryAccount getMessageAccount() {
         return messageAccount;
     }
 

@@ -3,7 +3,7 @@ package io.wharf.pgwire;
 import com.google.common.math.LongMath;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.engine.admission.HeapAccount;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.engine.api.SqlSession;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
@@ -22,10 +22,10 @@ final class MessageMemory {
     /** What a query string keeps for each of its statements, as a number of tokens. */
     private static final int TOKENS_PER_STATEMENT = 30;
 
-    private final HeapAccount account;
+    private final MemoryAccount account;
     private long reservedBytes;
 
-    MessageMemory(HeapAccount account) {
+    MessageMemory(MemoryAccount account) {
         this.account = account;
     }
 

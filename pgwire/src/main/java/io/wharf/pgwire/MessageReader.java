@@ -3,8 +3,8 @@ package io.wharf.pgwire;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.format.Utf8;
-import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.api.SqlSession;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class MessageReader {
     /** The remaining bytes of the body of a refused message. */
     private int discardedLength;
 
-    MessageReader(Transport transport, HeapAccount account) {
+    MessageReader(Transport transport, MemoryAccount account) {
         this.memory = new MessageMemory(account);
         this.transport = transport;
     }

@@ -1,6 +1,6 @@
 package io.wharf.pgwire;
 
-import io.wharf.engine.admission.HeapAccount;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.StatementResult;
 import java.util.ArrayList;
@@ -27,13 +27,13 @@ final class PortalBatch {
 
     private final SqlSession session;
     private final MessageWriter writer;
-    private final HeapAccount account;
+    private final MemoryAccount account;
     private List<Entry> entries = new ArrayList<>();
     private List<Runnable> responses = new ArrayList<>();
     private long messageBytes;
     private long reservedBytes;
 
-    PortalBatch(SqlSession session, MessageWriter writer, HeapAccount account) {
+    PortalBatch(SqlSession session, MessageWriter writer, MemoryAccount account) {
         this.account = account;
         this.session = session;
         this.writer = writer;

@@ -2,11 +2,11 @@ package io.wharf.pgwire;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.BinaryFormat;
 import io.wharf.data.format.TextFormat;
-import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.api.NamedObjects;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.ParsedStatement;
@@ -61,7 +61,7 @@ final class QueryHandler implements AutoCloseable {
     private int unaccountedStatementCount;
     private boolean hasUsedRowLimit;
 
-    QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer, HeapAccount messageAccount) {
+    QueryHandler(SqlSession session, MessageReader reader, MessageWriter writer, MemoryAccount messageAccount) {
         this.session = session;
         this.reader = reader;
         this.writer = writer;

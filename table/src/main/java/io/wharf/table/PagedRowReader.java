@@ -1,9 +1,9 @@
 package io.wharf.table;
 
-import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
@@ -40,7 +40,7 @@ final class PagedRowReader {
     private static final int MAX_LOOKUP_ROW_COUNT = 10_000;
 
     private final TableStorage storage;
-    private final MemoryLimiter memory = new MemoryLimiter(HeapBudget.PAGE_READS.getSizeBytes());
+    private final MemoryLimiter memory = new MemoryLimiter(MemoryUse.PAGE_READS.getLimitBytes());
 
     /** Many more threads than cores may wait for the store. */
     private final Semaphore decoderPermits = new Semaphore(Runtime.getRuntime().availableProcessors());

@@ -4,10 +4,10 @@ import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
-import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.ReadAdmission;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
@@ -65,7 +65,7 @@ public final class TableStorage implements AutoCloseable {
                     directory,
                     cacheCapacityBytes,
                     Runtime.getRuntime().availableProcessors(),
-                    HeapBudget.FILE_BUFFERS.getSizeBytes() * 2 / 3,
+                    MemoryUse.FILE_BUFFERS.getLimitBytes() * 2 / 3,
                     8192,
                     8192,
                     1_000_000);
@@ -90,7 +90,7 @@ public final class TableStorage implements AutoCloseable {
     private final MemoryLimiter encodingMemory;
     private final AtomicLong unendedFileBytes = new AtomicLong();
     private volatile UploadListener uploadListener = (_, _) -> {};
-    private final DeleteFileCache deleteFiles = new DeleteFileCache(HeapBudget.DELETE_FILE_CACHE.getSizeBytes());
+    private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
 
     /** {@code duckDb} must allow access to the directory of {@code options}. The caller closes it and the store. */
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options) {
@@ -99,7 +99,7 @@ public final class TableStorage implements AutoCloseable {
         parquetFiles = new ParquetFiles(duckDb);
         objectCache = new LocalObjectCache(getObjectDirectory(options.directory), options.cacheCapacityBytes);
         rangeCache =
-                new RangeCache(transfers, Math.min(options.cacheCapacityBytes, HeapBudget.RANGE_CACHE.getSizeBytes()));
+                new RangeCache(transfers, Math.min(options.cacheCapacityBytes, MemoryUse.RANGE_CACHE.getLimitBytes()));
         downloadPolicy = new DownloadPolicy(objectCache, options.cacheCapacityBytes, transferWorkers);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
         encodingMemory = new MemoryLimiter(options.writeBufferBytes / 2);

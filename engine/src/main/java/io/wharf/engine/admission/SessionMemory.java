@@ -2,8 +2,10 @@ package io.wharf.engine.admission;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import io.wharf.common.HeapBudget;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ValueSizes;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.statement.SharedStatement;
@@ -17,8 +19,8 @@ public final class SessionMemory {
     public record Limits(long maxStatementBytes, long maxUnreadResultBytes, long maxSnapshotBytes) {
         public static Limits createDefault() {
             return new Limits(
-                    HeapBudget.PREPARED_STATEMENTS.getSizeBytes(),
-                    HeapBudget.UNREAD_RESULTS.getSizeBytes(),
+                    MemoryUse.PREPARED_STATEMENTS.getLimitBytes(),
+                    MemoryUse.UNREAD_RESULTS.getLimitBytes(),
                     Runtime.getRuntime().maxMemory() / 3);
         }
     }
@@ -31,34 +33,32 @@ public final class SessionMemory {
     /** A cursor may hold a small result, which no other limit counts. */
     private static final long BYTES_PER_CURSOR = 32 << 10;
 
-    private final HeapAccount stateAccount =
-            new HeapAccount("savepoints and settings", Runtime.getRuntime().maxMemory() / 100 * 15);
-    private final HeapAccount logAccount = new HeapAccount(
-            "the statements of open transactions", Runtime.getRuntime().maxMemory() / 100 * 15);
+    private final MemoryAccount stateAccount = MemoryPool.HEAP.openAccount(MemoryUse.SESSION_STATE);
+    private final MemoryAccount logAccount = MemoryPool.HEAP.openAccount(MemoryUse.TRANSACTION_LOGS);
     private final Limits limits;
-    private final HeapAccount statementAccount;
-    private final HeapAccount resultAccount;
+    private final MemoryAccount statementAccount;
+    private final MemoryAccount resultAccount;
     private final Multiset<SharedStatement> retainedStatements = ConcurrentHashMultiset.create();
 
     public SessionMemory(Limits limits) {
         this.limits = limits;
-        statementAccount = new HeapAccount("prepared statements, portals and cursors", limits.maxStatementBytes);
-        resultAccount = new HeapAccount("unread results", limits.maxUnreadResultBytes);
+        statementAccount = MemoryPool.HEAP.openAccount(MemoryUse.PREPARED_STATEMENTS, limits.maxStatementBytes);
+        resultAccount = MemoryPool.HEAP.openAccount(MemoryUse.UNREAD_RESULTS, limits.maxUnreadResultBytes);
     }
 
     public Limits getLimits() {
         return limits;
     }
 
-    public HeapAccount getResultAccount() {
+    public MemoryAccount getResultAccount() {
         return resultAccount;
     }
 
-    public HeapAccount getStateAccount() {
+    public MemoryAccount getStateAccount() {
         return stateAccount;
     }
 
-    public HeapAccount getLogAccount() {
+    public MemoryAccount getLogAccount() {
         return logAccount;
     }
 

@@ -4,6 +4,9 @@ import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.common.admission.DelayLimits;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */
 public final class WriteAdmission {
@@ -14,11 +17,11 @@ public final class WriteAdmission {
 
     private final WriteLimits limits;
     private final AdmissionQueue bulkPermits;
-    private final HeapAccount heapAccount;
+    private final MemoryAccount heapAccount;
 
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
-        this.heapAccount = new HeapAccount("uncommitted writes and returned rows", limits.maxBufferedBytes());
+        this.heapAccount = MemoryPool.HEAP.openAccount(MemoryUse.SMALL_WRITES, limits.maxBufferedBytes());
         this.bulkPermits = new AdmissionQueue(
                 "one of the node's " + limits.maxBulkStatementCount() + " bulk statement permits",
                 limits.maxBulkStatementCount(),

@@ -1,6 +1,6 @@
 package io.wharf.engine.admission;
 
-import io.wharf.common.HeapBudget;
+import io.wharf.common.memory.MemoryUse;
 import java.time.Duration;
 
 /**
@@ -16,6 +16,6 @@ public record WriteLimits(int maxBulkStatementCount, Duration bulkQueueTimeout, 
     public static WriteLimits createDefault() {
         long heapBytes = Runtime.getRuntime().maxMemory();
         int bulkStatementCount = Math.clamp(heapBytes / HEAP_BYTES_PER_BULK_STATEMENT, 2, 16);
-        return new WriteLimits(bulkStatementCount, Duration.ofSeconds(60), HeapBudget.SMALL_WRITES.getSizeBytes());
+        return new WriteLimits(bulkStatementCount, Duration.ofSeconds(60), MemoryUse.SMALL_WRITES.getLimitBytes());
     }
 }

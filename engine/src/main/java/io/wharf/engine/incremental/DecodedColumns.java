@@ -1,7 +1,7 @@
 package io.wharf.engine.incremental;
 
 import com.google.common.collect.Streams;
-import io.wharf.common.HeapBudget;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
@@ -25,7 +25,7 @@ final class DecodedColumns {
     private record FileColumn(String objectKey, ColumnDefinition column) {}
 
     /** The rest of the statement's share is for indexes, without which a lookup needs a query. */
-    private static final long MAX_SIZE_BYTES = HeapBudget.SMALL_WRITES.getSizeBytes() / 4;
+    private static final long MAX_SIZE_BYTES = MemoryUse.SMALL_WRITES.getLimitBytes() / 4;
 
     private final LongPredicate memoryReserver;
     private final Map<FileColumn, ColumnVector> vectors = new ConcurrentHashMap<>();

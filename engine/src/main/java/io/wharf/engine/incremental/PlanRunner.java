@@ -1,6 +1,6 @@
 package io.wharf.engine.incremental;
 
-import io.wharf.common.HeapBudget;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -44,7 +44,7 @@ public final class PlanRunner {
     }
 
     static void checkResultSize(long sizeBytes) {
-        if (sizeBytes > HeapBudget.SMALL_WRITES.getSizeBytes()) {
+        if (sizeBytes > MemoryUse.SMALL_WRITES.getLimitBytes()) {
             throw new RerunRequiredException("reads too many rows for the changed keys");
         }
     }

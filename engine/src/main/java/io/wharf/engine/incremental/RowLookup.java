@@ -1,8 +1,8 @@
 package io.wharf.engine.incremental;
 
 import com.google.common.base.Suppliers;
-import io.wharf.common.HeapBudget;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
@@ -267,7 +267,7 @@ public final class RowLookup {
 
     private boolean tryReserveBytes(long sizeBytes) {
         // Other sessions' small writes share the budget.
-        if (sizeBytes > HeapBudget.SMALL_WRITES.getSizeBytes() / 2) {
+        if (sizeBytes > MemoryUse.SMALL_WRITES.getLimitBytes() / 2) {
             return false;
         }
         try {

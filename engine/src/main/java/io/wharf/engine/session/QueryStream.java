@@ -1,9 +1,9 @@
 package io.wharf.engine.session;
 
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.store.StoreUnavailableException;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ final class QueryStream implements RowStream {
     private final StatementRun run;
     private final ActiveStatement activeStatement;
     private final Runnable releaseSnapshot;
-    private final HeapAccount resultAccount;
+    private final MemoryAccount resultAccount;
     private long accountedBytes;
     private boolean closed;
 
@@ -26,7 +26,7 @@ final class QueryStream implements RowStream {
             StatementRun run,
             ActiveStatement activeStatement,
             Transaction transaction,
-            HeapAccount resultAccount) {
+            MemoryAccount resultAccount) {
         if (rows.getBufferedBytes() > MAX_UNACCOUNTED_BYTES) {
             try {
                 resultAccount.requireFreeBytes();

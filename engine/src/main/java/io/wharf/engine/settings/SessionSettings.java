@@ -1,6 +1,6 @@
 package io.wharf.engine.settings;
 
-import io.wharf.engine.admission.HeapAccount;
+import io.wharf.common.memory.MemoryAccount;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +18,12 @@ public final class SessionSettings {
     private static final long MAX_UNACCOUNTED_BYTES = 16 << 10;
 
     private final SettingValues initialValues;
-    private final HeapAccount account;
+    private final MemoryAccount account;
     private long accountedBytes;
     private volatile State state;
     private @Nullable SettingValues reportedValues;
 
-    public SessionSettings(SettingValues initialValues, HeapAccount account) {
+    public SessionSettings(SettingValues initialValues, MemoryAccount account) {
         this.account = account;
         this.initialValues = initialValues;
         this.state = new State(initialValues, initialValues);

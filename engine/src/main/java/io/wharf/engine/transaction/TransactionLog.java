@@ -1,9 +1,9 @@
 package io.wharf.engine.transaction;
 
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.ValueSizes;
-import io.wharf.engine.admission.HeapAccount;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.statement.BoundPlan;
@@ -55,7 +55,7 @@ final class TransactionLog {
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-    private final HeapAccount account;
+    private final MemoryAccount account;
     private final Set<BoundPlan> accountedPlans = new HashSet<>(0);
     private long accountedBytes;
 
@@ -73,7 +73,7 @@ final class TransactionLog {
     /** It does not count toward the timeout, since one round may build an index of the whole target. */
     private long longestRoundNanos;
 
-    TransactionLog(HeapAccount account) {
+    TransactionLog(MemoryAccount account) {
         this.account = account;
     }
 

@@ -1,7 +1,7 @@
 package io.wharf.executor.bulk;
 
 import com.google.common.base.Suppliers;
-import io.wharf.common.HeapBudget;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
@@ -41,7 +41,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
             return new Settings(
                     Runtime.getRuntime().availableProcessors(),
                     100_000,
-                    HeapBudget.JOIN_WINDOWS.getSizeBytes() / (MAX_RUNNING_COUNT * WINDOWS_PER_QUERY));
+                    MemoryUse.JOIN_WINDOWS.getLimitBytes() / (MAX_RUNNING_COUNT * WINDOWS_PER_QUERY));
         }
     }
 

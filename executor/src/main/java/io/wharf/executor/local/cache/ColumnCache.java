@@ -3,8 +3,8 @@ package io.wharf.executor.local.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.FatalErrors;
-import io.wharf.common.HeapBudget;
 import io.wharf.common.admission.ReadAdmission;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
@@ -25,7 +25,7 @@ public final class ColumnCache implements AutoCloseable {
     /** A column that was used within {@code protection} yields only to a higher priority: a working set beyond the budget must not thrash. */
     public record Settings(Path directory, long diskBytes, long heapBytes, Duration protection) {
         public static Settings createDefault(Path directory, long diskBytes) {
-            return new Settings(directory, diskBytes, HeapBudget.COLUMN_CACHE.getSizeBytes(), Duration.ofSeconds(10));
+            return new Settings(directory, diskBytes, MemoryUse.COLUMN_CACHE.getLimitBytes(), Duration.ofSeconds(10));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.common.HeapBudget;
 import io.wharf.common.MemoryLimiter;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -20,7 +20,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** A load holds the column's pages, its packed parts and their concatenation. */
     private static final int LOAD_MEMORY_FACTOR = 3;
 
-    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(HeapBudget.COLUMN_LOADS.getSizeBytes());
+    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(MemoryUse.COLUMN_LOADS.getLimitBytes());
 
     private static final long MAX_COLUMN_BYTES = Runtime.getRuntime().maxMemory() / 16;
 

@@ -3,7 +3,7 @@ package io.wharf.executor.local.summary;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.FatalErrors;
-import io.wharf.common.HeapBudget;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DatabaseSnapshot;
@@ -45,7 +45,7 @@ public final class SummaryCache implements AutoCloseable {
     /** {@code updateCost} is the fixed cost, in rows, of answering one query from a summary */
     public record Settings(long capacityBytes, int updateCost) {
         public static Settings createDefault() {
-            return new Settings(HeapBudget.SUMMARY_CACHE.getSizeBytes(), 8192);
+            return new Settings(MemoryUse.SUMMARY_CACHE.getLimitBytes(), 8192);
         }
     }
 

@@ -1,0 +1,67 @@
+package io.wharf.common.memory;
+
+/**
+ * The purposes for which a node uses its heap, each with its largest share. A share keeps one purpose from displacing the
+ * others. The shares overlap, and the {@link MemoryPool} bounds their sum.
+ */
+public enum MemoryUse {
+    COLUMN_CACHE(Kind.REVOCABLE, 20, "zone maps, and the decoded columns and indexes of small files"),
+    SUMMARY_CACHE(Kind.REVOCABLE, 4, "summaries"),
+    PLAN_CACHE(Kind.REVOCABLE, 6, "cached statements and plans"),
+    RANGE_CACHE(Kind.REVOCABLE, 3, "cached parts of files"),
+    DELETE_FILE_CACHE(Kind.REVOCABLE, 2, "the deleted row ids of bulk commits"),
+
+    MESSAGES(Kind.SESSION, 40, "large messages and unnamed statements"),
+    QUERY_VALUES(Kind.SESSION, 20, "the values of running queries"),
+    SESSION_STATE(Kind.SESSION, 15, "savepoints and settings"),
+    TRANSACTION_LOGS(Kind.SESSION, 15, "the statements of open transactions"),
+    SMALL_WRITES(Kind.SESSION, 8, "uncommitted writes and returned rows"),
+    PREPARED_STATEMENTS(Kind.SESSION, 8, "prepared statements, portals and cursors"),
+    UNREAD_RESULTS(Kind.SESSION, 6, "unread results"),
+    CONNECTION_BUFFERS(Kind.SESSION, 3, "buffers of idle connections"),
+    OPEN_SNAPSHOTS(Kind.SESSION, 33, "the snapshots of open transactions"),
+    JOIN_WINDOWS(Kind.SESSION, 12, "the source rows of key joins"),
+    PAGE_READS(Kind.SESSION, 2, "pages that are being decoded"),
+    COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
+
+    FILE_BUFFERS(Kind.COMMIT, 18, "the rows of bulk writes, flushes and compactions"),
+    DATABASE_STATES(Kind.COMMIT, 40, "the unflushed rows and deletion masks of the databases in use");
+
+    /** What happens to a purpose when the pool is full. */
+    public enum Kind {
+        /** It can be reloaded, and is evicted to make room for the other kinds. */
+        REVOCABLE,
+        /** It is refused first. */
+        SESSION,
+        /** It may also use the pool's reserve. */
+        COMMIT
+    }
+
+    private final Kind kind;
+    private final int heapPercent;
+    private final String subject;
+
+    MemoryUse(Kind kind, int heapPercent, String subject) {
+        this.kind = kind;
+        this.heapPercent = heapPercent;
+        this.subject = subject;
+    }
+
+    /** Returns the share in {@link MemoryPool#HEAP}. */
+    public long getLimitBytes() {
+        return MemoryPool.HEAP.getLimitBytes(this);
+    }
+
+    public Kind getKind() {
+        return kind;
+    }
+
+    int getHeapPercent() {
+        return heapPercent;
+    }
+
+    /** Returns the plural noun phrase with which a refusal names the purpose. */
+    String getSubject() {
+        return subject;
+    }
+}

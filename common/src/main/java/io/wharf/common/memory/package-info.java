@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.common.memory;
+
+import org.jspecify.annotations.NullMarked;
