@@ -44,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
     private TestCluster(Path directory, Function<List<String>, Programs.Result> launcher) throws IOException {
         this.launcher = launcher;
         this.directory = new ClusterDirectory(directory.resolve("cluster"));
+        NodeLogArchiver.registerCluster(getDirectory());
     }
 
     /** Starts one node for each entry of {@code groupNames}, or one in each default group. The first default group owns wharf. */
