@@ -18,6 +18,10 @@
     <module>commit</module>
     <module>sql</module>
     <module>executor</module>
+    <module>optimizer</module>
+    <module>general-executor</module>
+    <module>local-executor</module>
+    <module>distribution</module>
     <module>engine</module>
     <module>maintenance</module>
     <module>pgwire</module>

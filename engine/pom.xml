@@ -13,7 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>
-      <artifactId>wharf-executor</artifactId>
+      <artifactId>wharf-general-executor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-distribution</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

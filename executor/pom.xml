@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>wharf-executor</artifactId>
-  <description>Execution of query plans on a snapshot.</description>
+  <description>The interfaces of query execution.</description>
 
   <dependencies>
     <dependency>
@@ -22,4 +22,19 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -30,7 +30,7 @@ import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;

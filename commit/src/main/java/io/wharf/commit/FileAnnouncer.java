@@ -2,9 +2,9 @@ package io.wharf.commit;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.proto.OwnerRequest;
-import io.wharf.table.Changes;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.write.Changes;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

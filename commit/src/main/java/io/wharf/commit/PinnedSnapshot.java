@@ -2,7 +2,7 @@ package io.wharf.commit;
 
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.replica.Replica;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**

@@ -1,7 +1,7 @@
 package io.wharf.commit;
 
-import io.wharf.table.DatabaseState;
-import io.wharf.table.Workspace;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Workspace;
 
 /** Moves a transaction's writes to a newer state after the owner found them stale. {@code Workspace::rebase} is one. */
 @FunctionalInterface

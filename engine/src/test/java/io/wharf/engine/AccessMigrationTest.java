@@ -8,7 +8,7 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.SchemaChange;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

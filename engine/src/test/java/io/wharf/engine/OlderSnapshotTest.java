@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.engine.admission.SessionMemory;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.wharf.executor;
 
 import io.wharf.sql.command.Write;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Projections of lists of columns. */
-final class ColumnLists {
+public final class ColumnLists {
     private ColumnLists() {}
 
-    static List<ColumnDefinition> listKeyColumns(TableDefinition table) {
+    public static List<ColumnDefinition> listKeyColumns(TableDefinition table) {
         return table.primaryKey().stream().map(table.columns()::get).toList();
     }
 
     /** Returns the key columns of {@code batches}, which have the columns of {@code table}, as one batch. */
-    static RowBatch concatenateKeys(TableDefinition table, List<RowBatch> batches) {
+    public static RowBatch concatenateKeys(TableDefinition table, List<RowBatch> batches) {
         if (batches.size() == 1) {
             return batches.getFirst().selectColumns(table.primaryKey());
         }
@@ -27,16 +27,16 @@ final class ColumnLists {
                         .toList());
     }
 
-    static List<Integer> listColumnIds(List<ColumnDefinition> columns) {
+    public static List<Integer> listColumnIds(List<ColumnDefinition> columns) {
         return columns.stream().map(ColumnDefinition::id).toList();
     }
 
-    static List<SqlType> listColumnTypes(List<ColumnDefinition> columns) {
+    public static List<SqlType> listColumnTypes(List<ColumnDefinition> columns) {
         return columns.stream().map(ColumnDefinition::type).toList();
     }
 
     /** Returns whether a key index that was built for the key columns {@code first} serves {@code second} too. */
-    static boolean haveSameKeyEncoding(List<ColumnDefinition> first, List<ColumnDefinition> second) {
+    public static boolean haveSameKeyEncoding(List<ColumnDefinition> first, List<ColumnDefinition> second) {
         return listColumnIds(first).equals(listColumnIds(second))
                 && IntStream.range(0, first.size())
                         .allMatch(index -> first.get(index).type().getVectorKind()

@@ -19,10 +19,11 @@ public record ColumnStatistics(
         SqlType storedType,
         @Nullable SqlType shortDecimalType) {
     /** Describes any values. */
-    static final ColumnStatistics UNKNOWN = new ColumnStatistics(null, null, Integer.MAX_VALUE, SqlType.UNKNOWN, null);
+    public static final ColumnStatistics UNKNOWN =
+            new ColumnStatistics(null, null, Integer.MAX_VALUE, SqlType.UNKNOWN, null);
 
     /** Returns statistics that cover the values of both. {@code nullCount} saturates. */
-    ColumnStatistics union(ColumnStatistics other) {
+    public ColumnStatistics union(ColumnStatistics other) {
         return new ColumnStatistics(
                 chooseBound(lowerBound, other.lowerBound, -1),
                 chooseBound(upperBound, other.upperBound, 1),

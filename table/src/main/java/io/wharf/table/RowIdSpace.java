@@ -16,10 +16,10 @@ public enum RowIdSpace {
     /** A transaction's uncommitted rows. */
     STAGED(3L << 61, Long.MAX_VALUE);
 
-    static final ImmutableList<RowIdSpace> COMMITTED = ImmutableList.of(INLINE, UPDATED, BULK);
+    public static final ImmutableList<RowIdSpace> COMMITTED = ImmutableList.of(INLINE, UPDATED, BULK);
 
-    final long firstId;
-    final long endId;
+    public final long firstId;
+    public final long endId;
 
     RowIdSpace(long firstId, long endId) {
         this.firstId = firstId;

@@ -4,6 +4,8 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;

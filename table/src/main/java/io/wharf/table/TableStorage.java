@@ -11,9 +11,21 @@ import io.wharf.common.memory.MemoryUse;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.cache.DeleteFileCache;
+import io.wharf.table.cache.DownloadPolicy;
+import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.cache.NewestFiles;
+import io.wharf.table.cache.ObjectTrailer;
+import io.wharf.table.cache.ObjectTransfers;
+import io.wharf.table.cache.ParquetFileCache;
+import io.wharf.table.cache.RangeCache;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.DeleteFile;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.write.UploadListener;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -34,10 +46,10 @@ public final class TableStorage implements AutoCloseable {
     private static final int WRITE_PROBE_BYTES = 32 << 20;
 
     /** The most uncached key indexes that one search reads at a time. */
-    static final int MAX_CONCURRENT_INDEX_READS = 32;
+    public static final int MAX_CONCURRENT_INDEX_READS = 32;
 
     /** Writes a new object. */
-    interface ContentWriter {
+    public interface ContentWriter {
         /** Returns the length of the footer, which must remain at the end of the object. */
         int writeContent(OutputStream output) throws IOException;
     }
@@ -115,7 +127,7 @@ public final class TableStorage implements AutoCloseable {
         uploadListener = listener;
     }
 
-    UploadListener getUploadListener() {
+    public UploadListener getUploadListener() {
         return uploadListener;
     }
 
@@ -191,52 +203,52 @@ public final class TableStorage implements AutoCloseable {
         return options;
     }
 
-    ObjectTransfers getTransfers() {
+    public ObjectTransfers getTransfers() {
         return transfers;
     }
 
-    ParquetFiles getParquetFiles() {
+    public ParquetFiles getParquetFiles() {
         return parquetFiles;
     }
 
-    LocalObjectCache getObjectCache() {
+    public LocalObjectCache getObjectCache() {
         return objectCache;
     }
 
-    WorkerPool getComputeWorkers() {
+    public WorkerPool getComputeWorkers() {
         return computeWorkers;
     }
 
-    WorkerPool getTransferWorkers() {
+    public WorkerPool getTransferWorkers() {
         return transferWorkers;
     }
 
-    ReadAdmission getLookupAdmission() {
+    public ReadAdmission getLookupAdmission() {
         return lookupAdmission;
     }
 
-    WorkerPool getIndexReaders() {
+    public WorkerPool getIndexReaders() {
         return indexReaders;
     }
 
     /** Runs in the background. After a failure, the segment is searched without a shared filter until the next attempt. */
-    void addToKeyFilter(TableSegment segment) {
+    public void addToKeyFilter(TableSegment segment) {
         var _ = keyFilterWorker.submitTask(() -> {
             keyFilters.addSegment(segment.getFilterMembership(), segment.getRows()::loadKeyIndex);
             return segment;
         });
     }
 
-    RangeCache getRangeCache() {
+    public RangeCache getRangeCache() {
         return rangeCache;
     }
 
-    DownloadPolicy getDownloadPolicy() {
+    public DownloadPolicy getDownloadPolicy() {
         return downloadPolicy;
     }
 
     /** A download continues if the caller's statement is cancelled, since other statements may wait for it. */
-    LocalObjectCache.Pin openObject(ObjectReference object) {
+    public LocalObjectCache.Pin openObject(ObjectReference object) {
         return objectCache.isLoaded(object.getKey())
                 ? downloadObject(object)
                 : Cancellation.callCancellably(() -> downloadObject(object), LocalObjectCache.Pin::close);
@@ -262,7 +274,7 @@ public final class TableStorage implements AutoCloseable {
     }
 
     /** Creates an object in the cache with {@code writer}, and uploads it. */
-    ObjectReference createObject(String key, ContentWriter writer) {
+    public ObjectReference createObject(String key, ContentWriter writer) {
         ObjectReference.Builder object = ObjectReference.newBuilder();
         LocalObjectCache.Loader loader = new LocalObjectCache.Loader() {
             @Override
@@ -296,38 +308,38 @@ public final class TableStorage implements AutoCloseable {
 
     /** Adds to the size of the rows that writers hold for files that have not ended, and returns whether it is too large. */
     @CanIgnoreReturnValue
-    boolean addUnendedFileBytes(long sizeBytes) {
+    public boolean addUnendedFileBytes(long sizeBytes) {
         return unendedFileBytes.addAndGet(sizeBytes) > options.writeBufferBytes / 2;
     }
 
     /** Bounds the row groups that are being encoded, each of which needs two more copies of a column. */
-    MemoryLimiter getEncodingMemory() {
+    public MemoryLimiter getEncodingMemory() {
         return encodingMemory;
     }
 
     /** Waits for room in the write buffer, and returns the action that releases it. */
-    Runnable reserveWriteBuffer(long sizeBytes) {
+    public Runnable reserveWriteBuffer(long sizeBytes) {
         int permitCount = convertToPermits(Math.min(sizeBytes, options.writeBufferBytes));
         Cancellation.acquireCancellably(writeBufferMebibytes, permitCount);
         return () -> writeBufferMebibytes.release(permitCount);
     }
 
-    ObjectReference uploadDeleteFile(String key, RowIdSet ids) {
+    public ObjectReference uploadDeleteFile(String key, RowIdSet ids) {
         ObjectReference object = Cancellation.callCancellably(() -> transfers.uploadBytes(key, ids.encodeSet()));
         deleteFiles.putFile(key, ids);
         return object;
     }
 
-    boolean isDeleteFileLoaded(ObjectReference object) {
+    public boolean isDeleteFileLoaded(ObjectReference object) {
         return deleteFiles.containsFile(object.getKey());
     }
 
     /** See {@link DeleteFileCache#retainFile}. */
-    Object retainDeleteFile(ObjectReference object, DeleteFile file) {
+    public Object retainDeleteFile(ObjectReference object, DeleteFile file) {
         return deleteFiles.retainFile(object.getKey(), file);
     }
 
-    DeleteFile loadDeleteFile(ObjectReference object) {
+    public DeleteFile loadDeleteFile(ObjectReference object) {
         Supplier<DeleteFile> load =
                 () -> deleteFiles.loadFile(object.getKey(), () -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
         return isDeleteFileLoaded(object) ? load.get() : Cancellation.callCancellably(load);

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A bounded pool of platform threads for encoding, transfers and key checks. A task never waits for another task. */
-final class WorkerPool implements AutoCloseable {
+public final class WorkerPool implements AutoCloseable {
     private static final long IDLE_TIMEOUT_SECONDS = 30;
 
     private final ThreadPoolExecutor executor;
@@ -27,12 +27,12 @@ final class WorkerPool implements AutoCloseable {
         executor.allowCoreThreadTimeOut(true);
     }
 
-    <T> CompletableFuture<T> submitTask(Supplier<T> task) {
+    public <T> CompletableFuture<T> submitTask(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, executor);
     }
 
     /** Applies {@code function} to each input in parallel. A single input is handled by the calling thread. */
-    <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> function) {
+    public <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> function) {
         if (inputs.size() == 1) {
             return List.of(function.apply(inputs.getFirst()));
         }

@@ -9,6 +9,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.cache.ObjectTransfers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

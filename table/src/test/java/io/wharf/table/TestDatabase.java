@@ -16,6 +16,12 @@ import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.ChangeCheck;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Changes;
+import io.wharf.table.write.TableErrors;
+import io.wharf.table.write.TableWriter;
+import io.wharf.table.write.Workspace;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,18 +33,18 @@ import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** One database on an in-memory store, with the commit protocol of an owner and a writer in one thread. */
-final class TestDatabase implements AutoCloseable {
-    static final String PREFIX = "databases/test/";
-    static final long TABLE_ID = 1;
+public final class TestDatabase implements AutoCloseable {
+    public static final String PREFIX = "databases/test/";
+    public static final long TABLE_ID = 1;
 
     final ObjectStore store;
-    final TableStorage storage;
-    DatabaseState head;
+    public final TableStorage storage;
+    public DatabaseState head;
     private final DuckDbInstance duckDb;
     private final Map<List<Object>, RowBatch> fileRows = new HashMap<>();
 
     /** Uses small limits, so that a few dozen rows become files. */
-    TestDatabase(Path directory) {
+    public TestDatabase(Path directory) {
         this(new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 40, 3, 70));
     }
 
@@ -51,7 +57,7 @@ final class TestDatabase implements AutoCloseable {
     }
 
     /** Returns a table with the columns k0, k1 and so on as its key, and a nullable bigint column v. */
-    static TableDefinition defineTable(long id, String name, List<SqlType> keyTypes) {
+    public static TableDefinition defineTable(long id, String name, List<SqlType> keyTypes) {
         List<ColumnDefinition> columns = new ArrayList<>();
         keyTypes.forEach(type -> columns.add(new ColumnDefinition(columns.size(), "k" + columns.size(), type, true)));
         columns.add(new ColumnDefinition(columns.size(), "v", SqlType.BIGINT, false));
@@ -65,20 +71,20 @@ final class TestDatabase implements AutoCloseable {
     }
 
     /** Returns rows (key, 10 * key) for a table with one bigint key column. */
-    static RowBatch createRows(LongStream keys) {
+    public static RowBatch createRows(LongStream keys) {
         return RowBatch.of(
                 List.of(SqlType.BIGINT, SqlType.BIGINT),
                 keys.mapToObj(key -> List.of(key, 10 * key)).toList());
     }
 
-    static Workspace insertRows(Workspace workspace, RowBatch rows) {
+    public static Workspace insertRows(Workspace workspace, RowBatch rows) {
         try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.appendRows(rows);
             return writer.finish();
         }
     }
 
-    static Workspace deleteKeys(Workspace workspace, LongStream keys) {
+    public static Workspace deleteKeys(Workspace workspace, LongStream keys) {
         long[] addresses = workspace
                 .getSnapshot()
                 .getTable(TABLE_ID)
@@ -90,14 +96,14 @@ final class TestDatabase implements AutoCloseable {
     }
 
     @CanIgnoreReturnValue
-    static WharfException assertFails(SqlState expectedState, ThrowingCallable action) {
+    public static WharfException assertFails(SqlState expectedState, ThrowingCallable action) {
         WharfException exception = (WharfException)
                 assertThatThrownBy(action).isInstanceOf(WharfException.class).actual();
         assertThat(exception.getSqlState()).as(exception.getMessage()).isEqualTo(expectedState);
         return exception;
     }
 
-    Workspace beginTransaction() {
+    public Workspace beginTransaction() {
         return Workspace.begin(head);
     }
 
@@ -105,17 +111,17 @@ final class TestDatabase implements AutoCloseable {
         return beginTransaction().applySchemaChanges(List.of(changes));
     }
 
-    void createTable(TableDefinition table) {
+    public void createTable(TableDefinition table) {
         commitWorkspace(beginSchemaChange(new SchemaChange.CreateRelation(table)));
     }
 
-    void commitRows(LongStream keys) {
+    public void commitRows(LongStream keys) {
         commitWorkspace(insertRows(beginTransaction(), createRows(keys)));
     }
 
     /** Commits, after a rebase if the check asks for one. A conflict is error 40001. */
     @CanIgnoreReturnValue
-    TransactionChanges commitWorkspace(Workspace workspace) {
+    public TransactionChanges commitWorkspace(Workspace workspace) {
         TransactionChanges changes = workspace.toChanges();
         if (head.checkChanges(changes) instanceof ChangeCheck.Revalidate) {
             changes = workspace.rebase(head).toChanges();
@@ -124,7 +130,7 @@ final class TestDatabase implements AutoCloseable {
         return changes;
     }
 
-    void commitChanges(TransactionChanges changes) {
+    public void commitChanges(TransactionChanges changes) {
         ChangeCheck check = head.checkChanges(changes);
         if (check instanceof ChangeCheck.Conflict conflict) {
             throw TableErrors.createSerializationFailure(conflict.reason());
@@ -134,7 +140,7 @@ final class TestDatabase implements AutoCloseable {
     }
 
     /** Seals the tail, and returns the uncommitted rewrite of all segments that came from inline rows. */
-    TransactionChanges prepareFlush() {
+    public TransactionChanges prepareFlush() {
         commitChanges(Changes.createSealTail(TABLE_ID));
         return Changes.rewriteSegments(
                 head,
@@ -145,7 +151,7 @@ final class TestDatabase implements AutoCloseable {
     }
 
     /** Returns the live rows by address. */
-    Map<Long, List<Object>> scanTable(DatabaseSnapshot snapshot) {
+    public Map<Long, List<Object>> scanTable(DatabaseSnapshot snapshot) {
         TableSnapshot table = snapshot.getTable(TABLE_ID);
         Map<Long, List<Object>> rows = new TreeMap<>();
         for (Segment segment : table.getSegments()) {

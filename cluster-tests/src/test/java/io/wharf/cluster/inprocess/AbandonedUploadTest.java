@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.collection.GarbageCollector;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -21,7 +21,7 @@ import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

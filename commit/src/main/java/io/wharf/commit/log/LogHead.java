@@ -6,8 +6,8 @@ import io.wharf.commit.proto.LogEntry;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
 import java.util.List;
 
 /**

@@ -2,11 +2,11 @@ package io.wharf.commit.owner;
 
 import com.google.common.base.Ticker;
 import io.wharf.commit.proto.OwnerRequest;
-import io.wharf.table.DatabaseState;
-import io.wharf.table.ReservedKeys;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.ReservedKeys;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;

@@ -12,7 +12,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaChange;
 import io.wharf.store.StoreUnavailableException;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

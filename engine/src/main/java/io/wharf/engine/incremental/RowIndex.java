@@ -3,7 +3,7 @@ package io.wharf.engine.incremental;
 import io.wharf.data.Values;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.executor.local.vector.Vectors;
+import io.wharf.executor.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.Objects;

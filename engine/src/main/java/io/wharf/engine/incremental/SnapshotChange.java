@@ -12,7 +12,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.RowDifference;
+import io.wharf.table.state.RowDifference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.wharf.engine.session;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.table.DatabaseState;
-import io.wharf.table.FlushedRows;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.FlushedRows;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;

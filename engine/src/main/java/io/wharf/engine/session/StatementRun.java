@@ -22,7 +22,7 @@ import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;

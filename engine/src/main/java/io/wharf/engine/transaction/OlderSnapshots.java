@@ -2,8 +2,8 @@ package io.wharf.engine.transaction;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.data.RelationDefinition;
-import io.wharf.table.DatabaseState;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.state.DatabaseState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.wharf.engine.transaction;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

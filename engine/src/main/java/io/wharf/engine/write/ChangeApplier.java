@@ -5,8 +5,8 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.executor.ChangeWriter;
 import io.wharf.sql.command.Write;
-import io.wharf.table.TableWriter;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.TableWriter;
+import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 

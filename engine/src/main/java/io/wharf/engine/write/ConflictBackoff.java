@@ -1,7 +1,7 @@
 package io.wharf.engine.write;
 
 import io.wharf.commit.Database;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.wharf.engine.write;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 
 /** A statement that an open transaction has executed. */
 public interface LoggedStatement {

@@ -1,6 +1,6 @@
 package io.wharf.engine.write;
 
-import io.wharf.table.Workspace;
+import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import io.wharf.engine.statement.BoundPlan;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.command.Command;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.DatabaseState;
+import io.wharf.table.state.DatabaseState;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

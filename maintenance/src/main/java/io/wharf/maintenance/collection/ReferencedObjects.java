@@ -2,8 +2,8 @@ package io.wharf.maintenance.collection;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.wharf.table.DatabaseState;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.DatabaseState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

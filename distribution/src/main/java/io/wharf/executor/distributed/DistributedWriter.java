@@ -1,0 +1,171 @@
+package io.wharf.executor.distributed;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.rpc.RpcTransport;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.proto.WriteResponse;
+import io.wharf.optimizer.pruning.ConstantFolder;
+import io.wharf.optimizer.rewrite.OrderedJoins;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.table.write.Workspace;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Decides whether, and how, a write is divided among the nodes of this node's group. See docs/scaling.md. */
+public final class DistributedWriter implements WriteSplitter {
+    /** A leaf with this many times the rows of all others is divided, even if key ranges are possible too. */
+    private static final int DOMINANT_LEAF_RATIO = 32;
+
+    /** The volatile functions that use no state of the session. */
+    private static final Set<String> STATELESS_FUNCTIONS =
+            Set.of("random", "gen_random_uuid", "uuidv4", "uuidv7", "clock_timestamp");
+
+    private record Division(String description, Function<RangeJoin.Sorter, List<Part>> partFactory) {}
+
+    private final WriteWorker localWorker;
+    private final Supplier<List<ScanPeer>> peerSupplier;
+    private final RpcTransport transport;
+    private final ScanSettings settings;
+    private final BiPredicate<Plan, ExecutionContext> isQuickQuery;
+
+    /**
+     * @param peerSupplier returns, without I/O, the other running nodes of the group
+     * @param isQuickQuery tells whether indexes answer a query, however large its tables are
+     */
+    public DistributedWriter(
+            WriteWorker localWorker,
+            Supplier<List<ScanPeer>> peerSupplier,
+            RpcTransport transport,
+            ScanSettings settings,
+            BiPredicate<Plan, ExecutionContext> isQuickQuery) {
+        this.localWorker = localWorker;
+        this.peerSupplier = peerSupplier;
+        this.transport = transport;
+        this.settings = settings;
+        this.isQuickQuery = isQuickQuery;
+    }
+
+    @Override
+    public Optional<SplitWrite> splitWrite(Write write, ExecutionContext context) {
+        List<ScanPeer> peers = peerSupplier.get();
+        if (peers.isEmpty()
+                || !write.returning().isEmpty()
+                || !isSelfContained(write.changes())
+                || OrderedJoins.dependsOnSort(write.changes())) {
+            return Optional.empty();
+        }
+        Plan plan = new ConstantFolder(context).foldPlan(write.changes());
+        PartPlanner planner = new PartPlanner(
+                context.snapshot(),
+                context.session().getTimeZone(),
+                peers.size() + 1,
+                settings.writeSlotCount(),
+                settings.minRowCount());
+        if (planner.countRows(plan) < settings.minRowCount()
+                || !PlanEncoding.canEncode(plan)
+                || isQuickQuery.test(write.changes(), context)) {
+            return Optional.empty();
+        }
+        return divideLeaf(write, plan, planner, DOMINANT_LEAF_RATIO)
+                .or(() -> RangeJoin.findRangeJoin(plan, planner)
+                        .map(join -> new Division(join.getDescription(), join::createParts)))
+                .or(() -> divideLeaf(write, plan, planner, 2))
+                .map(division -> new SplitWrite() {
+                    @Override
+                    public String getDescription() {
+                        return "Distributed on %d nodes %s; as one node would run it:"
+                                .formatted(planner.nodeCount(), division.description);
+                    }
+
+                    @Override
+                    public Result runParts(Workspace workspace, LongConsumer progress) {
+                        WriteCoordinator coordinator = new WriteCoordinator(
+                                write,
+                                workspace,
+                                planner,
+                                createScheduler(peers, context),
+                                RemoteSession.createRequest(context.session(), settings.groupName()));
+                        return coordinator.writeParts(division.partFactory.apply(coordinator), progress);
+                    }
+                });
+    }
+
+    /** A statement that skips repeated rows or keys needs all changes of one row or key in one part. */
+    private static Optional<Division> divideLeaf(Write write, Plan plan, PartPlanner planner, int minRatio) {
+        Predicate<Plan> isAllowed = leaf -> PlanFragments.isRepeatableTree(plan)
+                && switch (write.repeatPolicy()) {
+                    case FAIL -> true;
+                    case SKIP_REPEATED_ADDRESS -> leaf instanceof Plan.TableScan scan && scan.rowAddress() != null;
+                    case SKIP_REPEATED_KEY, FAIL_AS_CARDINALITY_VIOLATION -> false;
+                };
+        return planner.divideLeaf(plan, minRatio, isAllowed).map(parts -> new Division("by input rows", _ -> parts));
+    }
+
+    /** Returns whether {@code plan} reads only tables, and calls a volatile function at most once for each change. */
+    private static boolean isSelfContained(Plan plan) {
+        List<Plan> rowwiseNodes = PlanFragments.listRowwiseNodes(plan);
+        for (Plan node : PlanFragments.listNodes(plan)) {
+            if (node instanceof Plan.InputRelation || node instanceof Plan.With) {
+                return false;
+            }
+            for (Expression expression : Plans.getExpressions(node)) {
+                if (Expressions.anyMatch(
+                        expression,
+                        part -> part instanceof Expression.Call call
+                                && call.function().volatility() == Volatility.VOLATILE
+                                && !(node instanceof Plan.Project
+                                        && rowwiseNodes.contains(node)
+                                        && STATELESS_FUNCTIONS.contains(
+                                                call.function().name())))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private TaskScheduler createScheduler(List<ScanPeer> peers, ExecutionContext context) {
+        Map<String, ScanPeer> peersById = peers.stream().collect(Collectors.toMap(ScanPeer::nodeId, peer -> peer));
+        TaskScheduler.NodeClient client = (nodeId, request, cancellation) -> {
+            ScanPeer peer = peersById.get(nodeId);
+            try {
+                WriteResponse response = peer == null
+                        ? localWorker.runTask(request, context.session(), cancellation)
+                        : WriteResponse.parseFrom(peer.callMethod(
+                                transport,
+                                WriteWorker.RUN_TASK_METHOD_ID,
+                                request.toByteString(),
+                                settings.pingTimeout(),
+                                cancellation));
+                if (response.hasError()) {
+                    throw ErrorEncoding.decodeError(response.getError());
+                }
+                return response;
+            } catch (InvalidProtocolBufferException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        };
+        return new TaskScheduler(
+                Stream.concat(Stream.of(settings.nodeId()), peers.stream().map(ScanPeer::nodeId))
+                        .toList(),
+                client,
+                settings,
+                context.cancellation());
+    }
+}

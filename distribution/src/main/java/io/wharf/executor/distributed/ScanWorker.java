@@ -1,0 +1,123 @@
+package io.wharf.executor.distributed;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.common.rpc.RpcServer;
+import io.wharf.data.SessionContext;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.proto.PartRequest;
+import io.wharf.executor.proto.PartResponse;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.state.TableSubsets;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs parts of other nodes' scans, under this node's admission limits. A request holds the plan and the segments, so
+ * a worker needs no state of the database. Each part has its own connection, and closing that cancels the part.
+ */
+public final class ScanWorker {
+    /** Must rise when the messages or the records of a {@link Plan} change. */
+    static final int PROTOCOL_VERSION = 2;
+
+    static final int RUN_PART_METHOD_ID = 100;
+    static final int PING_METHOD_ID = 101;
+
+    /** Turns the request for one part into its response. */
+    interface PartHandler {
+        ByteString runPart(ByteString request, Cancellation cancellation) throws InvalidProtocolBufferException;
+    }
+
+    private final QueryExecutor executor;
+    private final TableStorage storage;
+    private final String groupName;
+    private final AtomicLong startedPartCount = new AtomicLong();
+    private final AtomicInteger runningPartCount = new AtomicInteger();
+
+    public ScanWorker(QueryExecutor executor, TableStorage storage, String groupName) {
+        this.executor = executor;
+        this.storage = storage;
+        this.groupName = groupName;
+    }
+
+    public void registerHandlers(RpcServer server) {
+        server.registerHandler(PING_METHOD_ID, (_, _) -> CompletableFuture.completedFuture(ByteString.EMPTY));
+        registerPartHandler(
+                server,
+                RUN_PART_METHOD_ID,
+                (request, cancellation) ->
+                        runPart(PartRequest.parseFrom(request), cancellation).toByteString());
+    }
+
+    public long getStartedPartCount() {
+        return startedPartCount.get();
+    }
+
+    public int getRunningPartCount() {
+        return runningPartCount.get();
+    }
+
+    void registerPartHandler(RpcServer server, int methodId, PartHandler handler) {
+        server.registerHandler(methodId, (connection, request) -> {
+            Cancellation cancellation = new Cancellation();
+            // Cancelling takes locks of the executor, so it must not run on the event loop.
+            connection.addCloseListener(() -> Thread.startVirtualThread(() -> cancellation.cancel(
+                    new WharfException(SqlState.QUERY_CANCELED, "the coordinator closed its connection"))));
+            return CompletableFuture.supplyAsync(
+                    () -> serveRequest(handler, request, cancellation), Thread::startVirtualThread);
+        });
+    }
+
+    /** Refuses a request from another group or release. */
+    void checkOrigin(PartRequest request) {
+        if (request.getProtocolVersion() != PROTOCOL_VERSION
+                || !request.getGroupName().equals(groupName)) {
+            throw new IllegalArgumentException(
+                    "the request has protocol_version %d and group_name %s, but this node has %d and %s"
+                            .formatted(
+                                    request.getProtocolVersion(), request.getGroupName(), PROTOCOL_VERSION, groupName));
+        }
+    }
+
+    ExecutionContext createContext(PartRequest request, SessionContext session, Cancellation cancellation)
+            throws InvalidProtocolBufferException {
+        return new ExecutionContext(
+                TableSubsets.decodeSnapshot(storage, request.getTablesList()),
+                List.of(),
+                _ -> List.of(),
+                session,
+                cancellation);
+    }
+
+    private ByteString serveRequest(PartHandler handler, ByteString request, Cancellation cancellation) {
+        startedPartCount.incrementAndGet();
+        runningPartCount.incrementAndGet();
+        try {
+            return handler.runPart(request, cancellation);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        } finally {
+            runningPartCount.decrementAndGet();
+        }
+    }
+
+    private PartResponse runPart(PartRequest request, Cancellation cancellation) throws InvalidProtocolBufferException {
+        checkOrigin(request);
+        ExecutionContext context = createContext(request, new RemoteSession(request.getSession()), cancellation);
+        PartResult result = PartResult.collectRows(
+                executor.prepareQuery(PlanEncoding.decodePlan(request.getPlan()))
+                        .execute(context),
+                request.getMaxResultBytes());
+        PartResponse.Builder response = PartResponse.newBuilder().setTooLarge(result.tooLarge());
+        result.batches().forEach(batch -> response.addBatches(RowBatchEncoding.encodeRows(batch)));
+        return response.build();
+    }
+}

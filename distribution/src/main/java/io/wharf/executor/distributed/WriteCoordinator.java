@@ -1,0 +1,172 @@
+package io.wharf.executor.distributed;
+
+import com.google.protobuf.ByteString;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.executor.ChangeWriter;
+import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.proto.PartRequest;
+import io.wharf.executor.proto.WriteRequest;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.table.Segment;
+import io.wharf.table.write.PartAssembler;
+import io.wharf.table.write.Workspace;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the stages of one distributed write: any sorts, the parts, and the check of the new keys. */
+final class WriteCoordinator implements RangeJoin.Sorter {
+    private static final Logger LOG = LoggerFactory.getLogger(WriteCoordinator.class);
+
+    /** A sorted run has this many files for each key range, so that a range reads little beyond its own rows. */
+    private static final int FILES_PER_RANGE = 2;
+
+    private final Write write;
+    private final PartAssembler assembler;
+    private final TaskScheduler scheduler;
+    private final PartRequest queryTemplate;
+    private PartPlanner planner;
+    private long nextTemporaryTableId = Long.MAX_VALUE;
+
+    WriteCoordinator(
+            Write write, Workspace workspace, PartPlanner planner, TaskScheduler scheduler, PartRequest queryTemplate) {
+        this.write = write;
+        this.assembler = new PartAssembler(workspace, write.table().id());
+        this.planner = planner;
+        this.scheduler = scheduler;
+        this.queryTemplate = queryTemplate;
+    }
+
+    @Override
+    public PartPlanner getPlanner() {
+        return planner;
+    }
+
+    @Override
+    public Plan storeSortedRows(List<Part> parts, Symbol key, int rangeCount) {
+        List<Symbol> symbols = parts.getFirst().plan().outputs();
+        List<ColumnDefinition> columns = IntStream.range(0, symbols.size())
+                .mapToObj(index -> new ColumnDefinition(
+                        index + 1, "c" + index, symbols.get(index).type(), false))
+                .toList();
+        TableDefinition table =
+                new TableDefinition(nextTemporaryTableId--, "", "sorted rows", columns, List.of(), columns.size() + 1);
+        List<TaskScheduler.Task> tasks = new ArrayList<>();
+        for (Part part : parts) {
+            long fileRowCount = Math.max(
+                    planner.minRowCount() / 128, part.countTableRows() / ((long) FILES_PER_RANGE * rangeCount));
+            tasks.add(createTask(
+                    part.withPlan(insertSortedRows(part.plan(), key)),
+                    () -> createRequest(Write.Kind.INSERT, Write.RepeatPolicy.FAIL)
+                            .setTarget(assembler.encodeTarget(table, List.of()))
+                            .setFileRowCount(Math.clamp(fileRowCount, 1, Integer.MAX_VALUE))));
+        }
+        List<ByteString> writtenParts = new ArrayList<>();
+        runStage("sort", tasks, (_, _, response) -> writtenParts.add(response.getPart()));
+        planner = planner.withSnapshot(assembler.addTemporaryTable(planner.snapshot(), table, writtenParts));
+        return new Plan.TableScan(table, symbols, null);
+    }
+
+    /** Runs {@code parts}, whose plans yield changes, and checks the primary key across all of them. */
+    WriteSplitter.Result writeParts(List<Part> parts, LongConsumer progress) {
+        List<TaskScheduler.Task> tasks = parts.stream()
+                .map(part -> createTask(
+                        part,
+                        () -> createRequest(write.kind(), write.repeatPolicy())
+                                .setTarget(assembler.encodeTarget(write.table(), listDeletableSegments(part)))))
+                .toList();
+        Map<String, List<Integer>> partIndexesByNodeId = new HashMap<>();
+        AtomicLong rowCount = new AtomicLong();
+        runStage("write", tasks, (partIndex, nodeId, response) -> {
+            if (!assembler.addPart(partIndex, response.getPart())) {
+                throw ChangeWriter.createRepeatedRowError(write.kind());
+            }
+            partIndexesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partIndex);
+            progress.accept(rowCount.addAndGet(response.getRowCount()));
+        });
+        assembler.stageFiles();
+        // Each node checks the files that it wrote, whose key indexes it has cached.
+        List<TaskScheduler.Task> checks = new ArrayList<>();
+        partIndexesByNodeId.forEach((nodeId, partIndexes) -> assembler
+                .prepareKeyCheck(partIndexes)
+                .ifPresent(check -> checks.add(new TaskScheduler.Task(
+                        nodeId,
+                        () -> createRequest(write.kind(), write.repeatPolicy())
+                                .setQuery(queryTemplate)
+                                .setKeyCheck(check.get())
+                                .build()))));
+        runStage("key check", checks, (_, _, _) -> {});
+        return new WriteSplitter.Result(assembler.finishWrite(), rowCount.get());
+    }
+
+    private void runStage(String name, List<TaskScheduler.Task> tasks, TaskScheduler.ResultHandler handler) {
+        long startNanos = System.nanoTime();
+        scheduler.runTasks(tasks, handler);
+        LOG.info(
+                "the {} stage for table {} ran {} tasks on {} nodes in {} ms",
+                name,
+                write.table().name(),
+                tasks.size(),
+                scheduler.getNodeIds().size(),
+                (System.nanoTime() - startNanos) / 1_000_000);
+    }
+
+    private TaskScheduler.Task createTask(Part part, Supplier<WriteRequest.Builder> requestFactory) {
+        part.tables().forEach(assembler::storeMemoryRows);
+        List<String> nodeIds = scheduler.getNodeIds();
+        return new TaskScheduler.Task(
+                part.findAffinityKey()
+                        .map(key -> FileAssignment.findPreferredNode(key, nodeIds))
+                        .orElse(nodeIds.getFirst()),
+                () -> {
+                    PartRequest.Builder query = queryTemplate.toBuilder().setPlan(PlanEncoding.encodePlan(part.plan()));
+                    part.tables()
+                            .forEach((table, segments) -> query.addTables(assembler.encodeSubset(table, segments)));
+                    return requestFactory.get().setQuery(query).build();
+                });
+    }
+
+    private static WriteRequest.Builder createRequest(Write.Kind kind, Write.RepeatPolicy repeatPolicy) {
+        return WriteRequest.newBuilder().setKind(kind.name()).setRepeatPolicy(repeatPolicy.name());
+    }
+
+    /** A part that reads addresses from sorted rows, not from the target, may delete any row of it. */
+    private List<Segment> listDeletableSegments(Part part) {
+        if (write.repeatPolicy() == Write.RepeatPolicy.SKIP_REPEATED_KEY || !scansTarget(write.changes())) {
+            return List.of();
+        }
+        return scansTarget(part.plan())
+                ? Objects.requireNonNull(part.tables().get(write.table()))
+                : planner.snapshot().getTable(write.table().id()).getSegments();
+    }
+
+    private static boolean scansTarget(Plan plan) {
+        return PlanFragments.listScans(plan).stream().anyMatch(scan -> scan.rowAddress() != null);
+    }
+
+    /** Returns the changes that insert {@code rows} in the order of {@code key}. */
+    private static Plan insertSortedRows(Plan rows, Symbol key) {
+        int symbolId = PlanFragments.findMaxSymbolId(rows);
+        List<Plan.Assignment> assignments = new ArrayList<>(List.of(
+                new Plan.Assignment(
+                        new Symbol(symbolId + 1, SqlType.BIGINT), new Expression.Constant(SqlType.BIGINT, null)),
+                new Plan.Assignment(new Symbol(symbolId + 2, SqlType.BOOLEAN), Expressions.TRUE)));
+        rows.outputs().forEach(symbol -> assignments.add(new Plan.Assignment(symbol, new Expression.Column(symbol))));
+        return new Plan.Project(new Plan.Sort(rows, List.of(new SortKey(key, false, true))), assignments);
+    }
+}

@@ -1,0 +1,88 @@
+package io.wharf.executor.distributed;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.Cancellation;
+import io.wharf.common.WharfException;
+import io.wharf.common.rpc.RpcServer;
+import io.wharf.data.SessionContext;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.ChangeWriter;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.proto.WriteRequest;
+import io.wharf.executor.proto.WriteResponse;
+import io.wharf.sql.command.Write;
+import io.wharf.table.TableStorage;
+import io.wharf.table.write.PartTargets;
+
+/** Runs the tasks of distributed writes. A task only uploads new files, so running it twice does no harm. */
+public final class WriteWorker {
+    static final int RUN_TASK_METHOD_ID = 102;
+
+    private final ScanWorker scanWorker;
+    private final QueryExecutor executor;
+    private final TableStorage storage;
+
+    /** {@code executor} runs the queries of parts on this node alone. */
+    public WriteWorker(ScanWorker scanWorker, QueryExecutor executor, TableStorage storage) {
+        this.scanWorker = scanWorker;
+        this.executor = executor;
+        this.storage = storage;
+    }
+
+    public void registerHandler(RpcServer server) {
+        scanWorker.registerPartHandler(server, RUN_TASK_METHOD_ID, this::serveRequest);
+    }
+
+    WriteResponse runTask(WriteRequest request, SessionContext session, Cancellation cancellation)
+            throws InvalidProtocolBufferException {
+        Write.RepeatPolicy repeatPolicy = Write.RepeatPolicy.valueOf(request.getRepeatPolicy());
+        if (request.hasKeyCheck()) {
+            PartTargets.checkKeys(storage, request.getKeyCheck(), ChangeWriter.getKeyPolicy(repeatPolicy));
+            return WriteResponse.getDefaultInstance();
+        }
+        PartTargets.Target target = PartTargets.decodeTarget(storage, request.getTarget());
+        ExecutionContext context = scanWorker.createContext(request.getQuery(), session, cancellation);
+        try (ChangeWriter writer = new ChangeWriter(
+                Write.Kind.valueOf(request.getKind()), repeatPolicy, target.table(), target.workspace())) {
+            try (RowStream changes = executor.prepareQuery(
+                            PlanEncoding.decodePlan(request.getQuery().getPlan()))
+                    .execute(context)) {
+                applyChanges(changes, writer, request.getFileRowCount(), cancellation);
+            }
+            return WriteResponse.newBuilder()
+                    .setPart(writer.getTableWriter().finishPart())
+                    .setRowCount(writer.getRowCount())
+                    .build();
+        }
+    }
+
+    private ByteString serveRequest(ByteString bytes, Cancellation cancellation) throws InvalidProtocolBufferException {
+        WriteRequest request = WriteRequest.parseFrom(bytes);
+        scanWorker.checkOrigin(request.getQuery());
+        try {
+            return runTask(request, new RemoteSession(request.getQuery().getSession()), cancellation)
+                    .toByteString();
+        } catch (WharfException error) {
+            return WriteResponse.newBuilder()
+                    .setError(ErrorEncoding.encodeError(error))
+                    .build()
+                    .toByteString();
+        }
+    }
+
+    private static void applyChanges(
+            RowStream changes, ChangeWriter writer, int fileRowCount, Cancellation cancellation) {
+        long endedRowCount = 0;
+        for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
+            cancellation.throwIfCancelled();
+            var _ = writer.applyBatch(batch);
+            if (fileRowCount > 0 && writer.getRowCount() - endedRowCount >= fileRowCount) {
+                writer.getTableWriter().endFile();
+                endedRowCount = writer.getRowCount();
+            }
+        }
+    }
+}

@@ -1,4 +1,0 @@
-@NullMarked
-package io.wharf.executor.pruning;
-
-import org.jspecify.annotations.NullMarked;

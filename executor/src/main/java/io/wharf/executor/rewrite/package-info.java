@@ -1,4 +1,0 @@
-@NullMarked
-package io.wharf.executor.rewrite;
-
-import org.jspecify.annotations.NullMarked;

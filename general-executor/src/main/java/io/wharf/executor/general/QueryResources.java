@@ -1,0 +1,208 @@
+package io.wharf.executor.general;
+
+import io.wharf.common.AllocationBudget;
+import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SessionContext;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.duckdb.DuckDbRelation;
+import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.executor.printer.JavaCall;
+import io.wharf.executor.worker.PrintedQuery;
+import io.wharf.executor.worker.WorkerConnection;
+import io.wharf.executor.worker.WorkerMessage;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.table.DataFileCache;
+import io.wharf.table.Segment;
+import io.wharf.table.cache.ScannedFile;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the relations and callbacks that one query refers to while it is printed, and serves them to the worker. */
+final class QueryResources implements WorkerConnection.RequestHandler, AutoCloseable {
+    /** Prints the query that yields the live rows of {@code segment}, whose file is at {@code path}. */
+    interface FilePrinter {
+        String printFile(Segment segment, Path path, QueryResources fileResources);
+    }
+
+    private record StreamedRelation(
+            List<SqlType> types, List<Segment> files, DataFileCache cache, FilePrinter printer) {}
+
+    private final Lane lane;
+    private final SharedVectors vectors;
+    private final List<PrintedQuery.Relation> relations = new ArrayList<>();
+    private final List<PrintedQuery.Callback> callbacks = new ArrayList<>();
+    private final Map<Integer, Function<RowBatch, ColumnVector>> evaluatorsByCallbackIndex = new HashMap<>();
+    private final Map<Long, StreamedRelation> streamedRelationsById = new HashMap<>();
+    private final Map<Long, DownloadWindow> windowsByPassId = new HashMap<>();
+    private final Set<ScannedFile> scannedFiles = new LinkedHashSet<>();
+    private boolean closed;
+    private volatile boolean hasSideEffects;
+
+    QueryResources(Lane lane, SharedVectors vectors) {
+        this.lane = lane;
+        this.vectors = vectors;
+    }
+
+    /** Returns a FROM item with the columns c0, c1 and so on. */
+    String addRelation(List<SqlType> types, List<RowBatch> batches) {
+        return addSource(
+                types,
+                batches.stream().mapToLong(RowBatch::rowCount).sum(),
+                new PrintedQuery.MemorySegments(
+                        batches.stream().map(vectors::shareBatch).toList(), false));
+    }
+
+    /** Returns a FROM item with {@code columns} of the in-memory {@code segments}. A further entry of {@code types} is the address. */
+    String addMemorySegments(List<SqlType> types, List<Segment> segments, List<ColumnDefinition> columns) {
+        return addSource(
+                types,
+                countRows(segments),
+                new PrintedQuery.MemorySegments(
+                        segments.stream()
+                                .map(segment -> vectors.shareColumns(segment, columns))
+                                .toList(),
+                        types.size() > columns.size()));
+    }
+
+    /** Returns a FROM item that reads {@code files} as they are downloaded. */
+    String addStreamedFiles(List<SqlType> types, List<Segment> files, DataFileCache cache, FilePrinter printer) {
+        String sql = addSource(types, countRows(files), new PrintedQuery.StreamedFiles(files.size()));
+        streamedRelationsById.put(relations.getLast().id(), new StreamedRelation(types, files, cache, printer));
+        return sql;
+    }
+
+    /** Returns the SQL that evaluates {@code call} on {@code arguments}. */
+    String addJavaCall(JavaCall call, List<String> arguments, SessionContext session, Cancellation cancellation) {
+        boolean isVolatile = Expressions.getVolatility(call.body()) == Volatility.VOLATILE;
+        evaluatorsByCallbackIndex.put(callbacks.size(), rows -> {
+            if (isVolatile) {
+                hasSideEffects = true;
+            }
+            return CancellationPoints.runCancellable(
+                    cancellation::throwIfCancelled,
+                    () -> AllocationBudget.NODE.runWithinBudget(
+                            () -> call.evaluateBatch(rows, PrintedQuery.FIRST_ARGUMENT_INDEX, session)));
+        });
+        return addCallback(
+                new PrintedQuery.Signature(call.argumentTypes(), call.body().type(), isVolatile),
+                new PrintedQuery.JavaExpression(call, session.getTimeZone().getId()),
+                arguments);
+    }
+
+    /** Returns whether the query has run a volatile function that needs the session, such as an identity generator. */
+    boolean hasSideEffects() {
+        return hasSideEffects;
+    }
+
+    /** Returns the SQL that tests whether the row at {@code positionSql} of the entry {@code fileIndexSql} of {@code files} is live. */
+    String addLivenessTest(List<Segment> files, String fileIndexSql, String positionSql) {
+        return addCallback(
+                new PrintedQuery.Signature(List.of(SqlType.BIGINT, SqlType.BIGINT), SqlType.BOOLEAN, false),
+                new PrintedQuery.LivenessTest(
+                        files.stream().map(vectors::shareMask).toList()),
+                List.of(fileIndexSql, positionSql));
+    }
+
+    /** Makes the worker verify {@code file}, and returns its path as a literal. */
+    String addScannedFile(ScannedFile file) {
+        scannedFiles.add(file);
+        return DuckDbTypes.quoteString(file.path());
+    }
+
+    PrintedQuery createQuery(String sql, List<SqlType> types) {
+        return new PrintedQuery(sql, types, relations, callbacks, List.copyOf(scannedFiles));
+    }
+
+    @Override
+    public synchronized @Nullable WorkerMessage handleRequest(WorkerMessage.NodeRequest request) {
+        if (closed) {
+            throw new WharfException(SqlState.QUERY_CANCELED, "the query is closed");
+        }
+        return switch (request) {
+            case WorkerMessage.ReadVectors read ->
+                new WorkerMessage.Vectors(
+                        read.suffixes().stream().map(vectors::readSuffix).toList());
+            case WorkerMessage.EvaluateCall call -> evaluateCall(call);
+            case WorkerMessage.TakeFile take -> takeFile(take);
+            case WorkerMessage.ReleaseFile release -> {
+                Objects.requireNonNull(windowsByPassId.get(release.passId())).releaseFile(release.fileIndex());
+                yield null;
+            }
+            case WorkerMessage.EndPass end -> {
+                Optional.ofNullable(windowsByPassId.remove(end.passId())).ifPresent(DownloadWindow::close);
+                yield null;
+            }
+        };
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        windowsByPassId.values().forEach(DownloadWindow::close);
+    }
+
+    private String addSource(List<SqlType> types, long rowCount, PrintedQuery.RowSource source) {
+        long relationId = DuckDbRelation.allocateId();
+        relations.add(new PrintedQuery.Relation(relationId, types, rowCount, source));
+        return DuckDbRelation.formatSql(relationId);
+    }
+
+    private String addCallback(
+            PrintedQuery.Signature signature, PrintedQuery.CallbackBody body, List<String> arguments) {
+        String functionName = lane.getCallbackName(signature);
+        callbacks.add(new PrintedQuery.Callback(functionName, signature, body));
+        return functionName
+                + Stream.concat(Stream.of(Integer.toString(callbacks.size() - 1)), arguments.stream())
+                        .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    /** An error goes through DuckDB, which discards those of constant folding. */
+    private WorkerMessage evaluateCall(WorkerMessage.EvaluateCall call) {
+        try {
+            return new WorkerMessage.Vectors(
+                    List.of(Objects.requireNonNull(evaluatorsByCallbackIndex.get(call.callbackIndex()))
+                            .apply(call.arguments())));
+        } catch (WharfException error) {
+            return new WorkerMessage.Failure(error, false);
+        }
+    }
+
+    private WorkerMessage.NextFile takeFile(WorkerMessage.TakeFile request) {
+        StreamedRelation relation = Objects.requireNonNull(streamedRelationsById.get(request.relationId()));
+        DownloadWindow.PinnedFile file = windowsByPassId
+                .computeIfAbsent(
+                        request.passId(),
+                        _ -> new DownloadWindow(relation.cache(), relation.files(), lane.getThreadCount()))
+                .pollFile();
+        if (file == null) {
+            return new WorkerMessage.NextFile(-1, null);
+        }
+        QueryResources fileResources = new QueryResources(lane, vectors);
+        String sql = relation.printer().printFile(file.segment(), file.path(), fileResources);
+        return new WorkerMessage.NextFile(file.fileIndex(), fileResources.createQuery(sql, relation.types()));
+    }
+
+    private static long countRows(List<Segment> segments) {
+        return segments.stream()
+                .mapToLong(segment -> segment.data().getRowCount())
+                .sum();
+    }
+}

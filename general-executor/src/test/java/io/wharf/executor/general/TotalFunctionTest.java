@@ -1,0 +1,106 @@
+package io.wharf.executor.general;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.collect.Lists;
+import io.wharf.data.CastContext;
+import io.wharf.data.Casts;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.executor.FixedSession;
+import io.wharf.optimizer.rewrite.Fallibility;
+import io.wharf.sql.function.CastFunctions;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A call or cast that may be applied to the rows that a view hides must not fail on any edge value. */
+class TotalFunctionTest {
+    @Test
+    void totalFunctionsDoNotFail() {
+        Set<String> testedNames = new HashSet<>();
+        for (ScalarFunction function : FunctionCatalog.listScalarFunctions()) {
+            for (List<Expression> arguments : listArgumentForms(function.argumentTypes())) {
+                if (isTotal(new Expression.Call(function, arguments))) {
+                    assertSucceeds(function, arguments);
+                    testedNames.add(function.name());
+                }
+            }
+        }
+        assertThat(testedNames).contains("right", "left", "substring", "/", "%", "~~", "->", "#>", "@>", "||");
+    }
+
+    @Test
+    void totalCastsDoNotFail() {
+        List<SqlType> types = new ArrayList<>(List.of(
+                SqlType.createNumeric(17, 2), SqlType.createNumeric(38, 0), SqlType.createArray(SqlType.INTEGER)));
+        Stream.of(TypeKind.values())
+                .filter(kind -> kind != TypeKind.ARRAY && kind != TypeKind.UNKNOWN)
+                .map(SqlType::of)
+                .forEach(types::add);
+        List<Expression.Cast> casts = Lists.cartesianProduct(types, types).stream()
+                .filter(pair ->
+                        Casts.findCastContext(pair.getFirst(), pair.getLast()).isPresent())
+                .map(pair -> new Expression.Cast(pair.getLast(), createColumn(pair.getFirst()), CastContext.EXPLICIT))
+                .filter(TotalFunctionTest::isTotal)
+                .toList();
+        assertThat(casts)
+                .isNotEmpty()
+                .allSatisfy(cast -> assertSucceeds(
+                        CastFunctions.createFunction(cast.operand().type(), cast.type(), cast.context()),
+                        List.of(cast.operand())));
+    }
+
+    private static boolean isTotal(Expression expression) {
+        Set<Expression> constants = new HashSet<>();
+        return Fallibility.isTotalGivenConstants(expression, constants)
+                && !constants.contains(expression)
+                && !(expression instanceof Expression.Call call
+                        && call.arguments().isEmpty());
+    }
+
+    private static Expression createColumn(SqlType type) {
+        return new Expression.Column(new Symbol(1, type));
+    }
+
+    /** In a call with up to three arguments, each is a column or any constant. */
+    private static List<List<Expression>> listArgumentForms(List<SqlType> types) {
+        List<Expression> columns =
+                types.stream().map(TotalFunctionTest::createColumn).toList();
+        return types.size() > 3
+                ? List.of(columns)
+                : Lists.cartesianProduct(columns.stream()
+                        .map(column -> Stream.concat(
+                                        Stream.of(column),
+                                        SampleValues.listValues(column.type()).stream()
+                                                .<Expression>map(
+                                                        value -> new Expression.Constant(column.type(), value)))
+                                .toList())
+                        .toList());
+    }
+
+    private static void assertSucceeds(ScalarFunction function, List<Expression> arguments) {
+        List<List<Optional<Object>>> domains = arguments.stream()
+                .map(argument -> argument instanceof Expression.Constant constant
+                        ? Collections.singletonList(constant.value())
+                        : SampleValues.listValues(argument.type()))
+                .map(values -> values.stream().map(Optional::ofNullable).toList())
+                .toList();
+        for (List<Optional<Object>> row : Lists.cartesianProduct(domains)) {
+            Object[] values = row.stream().map(value -> value.orElse(null)).toArray();
+            assertThatCode(() -> function.applyFunction(values, FixedSession.NEW_YORK))
+                    .as("%s%s of %s", function.name(), function.argumentTypes(), row)
+                    .doesNotThrowAnyException();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.wharf.executor.bulk;
+
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.BatchList;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.merge.MergeOperator;
+import io.wharf.executor.vector.Vectors;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.table.DataFileCache;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.SegmentData;
+import io.wharf.table.index.BulkKeyLookup;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a {@link MergeOperator} on a source of any size. It reads the source in windows of bounded size, finds the addresses of each window's keys,
+ * and creates a task for each slice of the window.
+ */
+final class KeyJoin implements TaskStream.TaskSource {
+    /** A window of unclustered keys reads every page of the target, so it holds up to this fraction of the target's rows. */
+    private static final int TARGET_ROWS_PER_WINDOW_ROW = 16;
+
+    private static final int MIN_WINDOW_ROW_LIMIT = 1_000_000;
+    private static final int MAX_WINDOW_ROW_LIMIT = 32_000_000;
+
+    /** The key index, the address and the sort entry of a row. */
+    private static final int OVERHEAD_BYTES_PER_ROW = 40;
+
+    private final TableDefinition table;
+    private final DatabaseSnapshot snapshot;
+    private final RowStream source;
+    private final TargetOrder order;
+    private final MergeOperator merge;
+    private final SegmentColumns targetColumns;
+    private final ExecutionContext context;
+    private final long maxWindowBytes;
+    private final Runnable releaseAction;
+    private final ArrayDeque<Supplier<List<RowBatch>>> tasks = new ArrayDeque<>();
+    private boolean exhausted;
+
+    /** Closing it closes {@code source} and runs {@code releaseAction}. */
+    KeyJoin(
+            MergeOperator merge,
+            DataFileCache files,
+            ExecutionContext context,
+            RowStream source,
+            long maxWindowBytes,
+            Runnable releaseAction) {
+        this.table = merge.getTarget().table();
+        this.snapshot = context.snapshot();
+        this.source = source;
+        this.order = new TargetOrder(List.copyOf(snapshot.getTable(table.id()).getSegments()));
+        this.merge = merge;
+        this.targetColumns = new SegmentColumns(merge.getTarget(), files);
+        this.context = context;
+        this.maxWindowBytes = maxWindowBytes;
+        this.releaseAction = releaseAction;
+    }
+
+    @Override
+    public @Nullable Supplier<List<RowBatch>> createNextTask() {
+        if (tasks.isEmpty() && !exhausted) {
+            BatchList window = readWindow();
+            List<Integer> keyIndexes =
+                    IntStream.range(0, table.primaryKey().size()).boxed().toList();
+            BatchList keys = new BatchList(window.getBatches().stream()
+                    .map(batch -> batch.selectColumns(keyIndexes))
+                    .toList());
+            for (Supplier<TargetOrder.Slice> slice : order.sliceRows(
+                    BulkKeyLookup.findKeys(snapshot, table.id(), keys),
+                    segment -> targetColumns.computeMaxRowCount(segment, merge.getTargetColumns()))) {
+                tasks.add(() -> joinSlice(window, slice.get()));
+            }
+        }
+        return tasks.poll();
+    }
+
+    @Override
+    public void close() {
+        try {
+            source.close();
+        } finally {
+            releaseAction.run();
+        }
+    }
+
+    private List<RowBatch> joinSlice(BatchList window, TargetOrder.Slice slice) {
+        int rowCount = slice.rowNumbers().length;
+        IntFunction<ColumnVector> sourceVectors = window.selectRows(slice.rowNumbers());
+        SegmentData segment = slice.segment();
+        if (segment == null) {
+            return merge.computeUnmatchedChanges(rowCount, sourceVectors, context);
+        }
+        List<Symbol> symbols = merge.getTargetColumns();
+        RowBatch targetRows = targetColumns.readRows(segment, symbols, slice.positions());
+        ColumnVector addresses = createAddresses(segment.getFirstRowId(), slice.positions());
+        return merge.computeMatchedChanges(
+                rowCount,
+                sourceVectors,
+                symbol -> symbols.contains(symbol) ? targetRows.getColumn(symbols.indexOf(symbol)) : addresses,
+                context);
+    }
+
+    private static ColumnVector createAddresses(long firstAddress, int[] positions) {
+        long[] addresses = new long[positions.length];
+        for (int index = 0; index < addresses.length; index++) {
+            addresses[index] = firstAddress + positions[index];
+        }
+        return new LongVector(SqlType.BIGINT, addresses.length, null, addresses);
+    }
+
+    private BatchList readWindow() {
+        int maxRowCount = Math.clamp(
+                snapshot.getTable(table.id()).getRowCount() / TARGET_ROWS_PER_WINDOW_ROW,
+                MIN_WINDOW_ROW_LIMIT,
+                MAX_WINDOW_ROW_LIMIT);
+        List<RowBatch> batches = new ArrayList<>();
+        long rowCount = 0;
+        long sizeBytes = 0;
+        while (!exhausted && rowCount < maxRowCount && sizeBytes < maxWindowBytes) {
+            RowBatch batch = source.readBatch();
+            exhausted = batch == null;
+            if (batch != null && batch.rowCount() > 0) {
+                batches.add(convertKeys(batch));
+                rowCount += batch.rowCount();
+                sizeBytes += batch.getSizeBytes() + (long) OVERHEAD_BYTES_PER_ROW * batch.rowCount();
+            }
+        }
+        return new BatchList(batches);
+    }
+
+    private RowBatch convertKeys(RowBatch batch) {
+        List<ColumnVector> columns = new ArrayList<>(batch.columns());
+        for (int index = 0; index < table.primaryKey().size(); index++) {
+            columns.set(
+                    index,
+                    Vectors.convertExactly(
+                            columns.get(index),
+                            table.columns().get(table.primaryKey().get(index)).type()));
+        }
+        return new RowBatch(columns, batch.rowCount());
+    }
+}

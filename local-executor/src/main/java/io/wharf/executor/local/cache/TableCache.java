@@ -1,0 +1,284 @@
+package io.wharf.executor.local.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
+import io.wharf.common.FutureResults;
+import io.wharf.data.TableDefinition;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.DataFile;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.cache.NewestFiles;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A node's access to the cached structures of one table. It decides when cold files are loaded. Thread-safe. */
+public final class TableCache {
+    private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
+
+    /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
+    private static final int MAX_VISITED_FILE_COUNT = 10_000;
+
+    /** Some live rows of one segment. */
+    public record SegmentRows(SegmentReader reader, IntArrayList positions) {}
+
+    private final ColumnCache cache;
+    private final ColdLookups coldLookups;
+    private final TableUsage usage = new TableUsage();
+    private final Map<String, FileStructures> files = new ConcurrentHashMap<>();
+    private final Cache<List<ColumnUse>, ScanLoadPolicy> loadPolicies = Caffeine.newBuilder()
+            .maximumSize(MAX_TRACKED_REQUEST_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    /** A snapshot that a query has read since the last sweep. */
+    private volatile @Nullable TableSnapshot recentSnapshot;
+
+    private volatile long lastListedSeconds;
+
+    TableCache(ColumnCache cache) {
+        this.cache = cache;
+        this.coldLookups = new ColdLookups(cache);
+    }
+
+    public TableUsage getUsage() {
+        return usage;
+    }
+
+    public SegmentReader openSegment(Segment segment) {
+        return new SegmentReader(
+                segment,
+                switch (segment.data()) {
+                    case DataFile file -> getStructures(file);
+                    case MemoryRows rows -> cache.getStructures(rows);
+                });
+    }
+
+    /** Loads what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
+    public void admitScan(
+            TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, Cancellation cancellation) {
+        ColumnDemand demand = usage.createDemand(uses, true);
+        List<FileStructures> coldFiles = findColdFiles(table, readers, demand);
+        if (!coldFiles.isEmpty()) {
+            admitLoad(readers, coldFiles, uses);
+        }
+        usage.recordScan(uses, demand.clockSeconds());
+        // Only a loaded column shows whether it needs a range index, so a second pass builds those.
+        for (int pass = 0; pass < 2 && !coldFiles.isEmpty(); pass++) {
+            cache.getLoadAdmission().runRead(() -> awaitLoad(coldFiles, uses, cancellation));
+            coldFiles.removeIf(file -> file.recordDemand(demand));
+        }
+    }
+
+    /**
+     * Returns {@code found}, with the rows of cold files replaced by copies that are read from Parquet. A file loads in the
+     * background once lookups recur in it.
+     */
+    public List<SegmentRows> admitLookup(
+            TableSnapshot table, List<SegmentRows> found, List<ColumnUse> uses, Cancellation cancellation) {
+        ColumnDemand demand = usage.createDemand(uses, false);
+        usage.recordLookup(uses, demand.clockSeconds());
+        for (SegmentRows rows : found) {
+            usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount() - 1));
+            if (rows.reader().getStructures() instanceof FileStructures file) {
+                file.countLookup();
+            }
+        }
+        return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand)
+                        .isEmpty()
+                ? found
+                : cache.getFiles()
+                        .getLookupAdmission()
+                        .callRead(() -> coldLookups.readRows(found, demand, cancellation));
+    }
+
+    /** Builds, for files that are about to commit, the structures that queries on the table are likely to need. */
+    public void warmFiles(TableDefinition table, List<DataFile> newFiles) {
+        Executor warmers = cache.getPools().getWarmers();
+        List<CompletableFuture<Void>> tasks =
+                startWarming(newFiles, usage.createDemand(usage.listScanUses(table), true), warmers);
+        tasks.addAll(startWarming(
+                newFiles.stream().filter(usage::expectsLookups).toList(),
+                usage.createDemand(usage.listLookupUses(table), false),
+                warmers));
+        tasks.forEach(CompletableFuture::join);
+    }
+
+    /** Returns what queries have recently used of {@code table}. */
+    public WorkingSet describeWorkingSet(TableSnapshot table) {
+        List<ColumnUse> scanUses = usage.listScanUses(table.getDefinition());
+        List<ColumnUse> lookupUses = usage.listLookupUses(table.getDefinition());
+        if (scanUses.isEmpty() && lookupUses.isEmpty()) {
+            return WorkingSet.EMPTY;
+        }
+        Map<RowIdSpace, Long> firstRowIds = new EnumMap<>(RowIdSpace.class);
+        for (DataFile file : NewestFiles.listFiles(table)) {
+            FileStructures structures = files.get(file.getObjectKey());
+            if (structures != null
+                    && ColumnCache.getClockSeconds() - structures.getLastUseSeconds() < TableUsage.IDLE_SECONDS) {
+                firstRowIds.merge(RowIdSpace.findSpace(file.getFirstRowId()), file.getFirstRowId(), Math::min);
+            }
+        }
+        return new WorkingSet(WorkingSet.describeUses(scanUses), WorkingSet.describeUses(lookupUses), firstRowIds);
+    }
+
+    /** Loads as many of the scan structures of {@code workingSet} as fit. Lookups can read Parquet instead. */
+    public void loadWorkingSet(TableSnapshot table, WorkingSet workingSet) {
+        List<ColumnUse> scanUses = WorkingSet.resolveUses(workingSet.scanStructures(), table.getDefinition());
+        List<ColumnUse> lookupUses = WorkingSet.resolveUses(workingSet.lookupStructures(), table.getDefinition());
+        usage.recordQuery(false);
+        usage.recordScan(scanUses, ColumnCache.getClockSeconds());
+        usage.recordLookup(lookupUses, ColumnCache.getClockSeconds());
+        List<DataFile> dataFiles = NewestFiles.listFiles(table).stream()
+                .filter(workingSet::containsFile)
+                .toList();
+        startWarming(
+                        dataFiles,
+                        usage.createDemand(scanUses, true),
+                        cache.getPools().getBackgroundLoaders())
+                .forEach(FutureResults::awaitResult);
+    }
+
+    Collection<FileStructures> getFiles() {
+        return files.values();
+    }
+
+    /** Notes which cached files are still part of the table. */
+    void recordListedFiles() {
+        TableSnapshot snapshot = recentSnapshot;
+        recentSnapshot = null;
+        long clockSeconds = ColumnCache.getClockSeconds();
+        if (snapshot == null
+                || clockSeconds - lastListedSeconds < snapshot.getSegments().size() / MAX_VISITED_FILE_COUNT) {
+            return;
+        }
+        for (Segment segment : snapshot.getSegments()) {
+            FileStructures structures = segment.data() instanceof DataFile file ? files.get(file.getObjectKey()) : null;
+            if (structures != null) {
+                structures.recordListing(clockSeconds);
+            }
+        }
+        lastListedSeconds = clockSeconds;
+    }
+
+    void evictFile(FileStructures file) {
+        files.remove(file.getFile().getObjectKey(), file);
+        file.evictColumns();
+    }
+
+    boolean isReplaced(FileStructures file) {
+        return file.isUnlistedSince(lastListedSeconds);
+    }
+
+    private FileStructures getStructures(DataFile file) {
+        FileStructures structures = files.get(file.getObjectKey());
+        return structures != null
+                ? structures
+                : files.computeIfAbsent(file.getObjectKey(), _ -> new FileStructures(file, cache));
+    }
+
+    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, ColumnDemand demand) {
+        if (recentSnapshot == null) {
+            recentSnapshot = table;
+        }
+        List<FileStructures> coldFiles = new ArrayList<>();
+        for (SegmentReader reader : readers) {
+            if (reader.getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
+                coldFiles.add(file);
+            }
+        }
+        return coldFiles;
+    }
+
+    /** Throws {@link FallbackException} unless the scan should wait for the load. */
+    private void admitLoad(List<SegmentReader> readers, List<FileStructures> coldFiles, List<ColumnUse> uses) {
+        long missingBytes = coldFiles.stream()
+                .mapToLong(file -> file.estimateMissingBytes(uses))
+                .sum();
+        if (missingBytes == 0) {
+            return;
+        }
+        if (!cache.hasCapacityForScans(missingBytes)) {
+            throw new FallbackException("the columns do not fit in the cache");
+        }
+        long loadCost = coldFiles.stream()
+                .mapToLong(file -> file.estimateMissingCost(uses))
+                .sum();
+        long structureBytes = 0;
+        long downloadBytes = 0;
+        for (SegmentReader reader : readers) {
+            if (reader.getStructures() instanceof FileStructures structures) {
+                DataFile file = structures.getFile();
+                structureBytes += structures.estimateSizeBytes(uses, _ -> true);
+                downloadBytes += cache.getFiles().isCached(file) ? 0 : file.getSizeBytes();
+            }
+        }
+        boolean indexed = uses.stream()
+                .anyMatch(use -> use.kind() == ColumnUse.Kind.EQUALITY || use.kind() == ColumnUse.Kind.ORDER);
+        ScanLoadPolicy.Decision decision = loadPolicies
+                .get(uses, _ -> new ScanLoadPolicy(Runtime.getRuntime().availableProcessors()))
+                .decideLoad(
+                        new ScanLoadPolicy.Scan(structureBytes, loadCost, downloadBytes, indexed), System.nanoTime());
+        if (decision == ScanLoadPolicy.Decision.START_LOAD) {
+            usage.recordScan(uses, ColumnCache.getClockSeconds());
+            startWarming(
+                    Lists.transform(coldFiles, FileStructures::getFile),
+                    usage.createDemand(uses, true),
+                    cache.getPools().getBackgroundLoaders());
+        }
+        if (decision != ScanLoadPolicy.Decision.AWAIT_LOAD) {
+            throw new FallbackException("the columns are not cached");
+        }
+    }
+
+    private void awaitLoad(List<FileStructures> coldFiles, List<ColumnUse> uses, Cancellation cancellation) {
+        long awaitedBytes = coldFiles.stream()
+                .mapToLong(file -> file.estimateSizeBytes(uses, structure -> !structure.isBuilt()))
+                .sum();
+        LoaderPools.awaitTasks(
+                coldFiles.reversed().stream()
+                        .map(file -> file.requestStructures(uses, awaitedBytes))
+                        .toList(),
+                cancellation);
+    }
+
+    /** Loads as many of {@code dataFiles} as fit, in their order. */
+    @CanIgnoreReturnValue
+    private List<CompletableFuture<Void>> startWarming(
+            List<DataFile> dataFiles, ColumnDemand demand, Executor executor) {
+        List<CompletableFuture<Void>> tasks = new ArrayList<>();
+        Collection<List<ColumnUse>> usesByColumn = demand.uses().stream()
+                .collect(Collectors.groupingBy(ColumnUse::column))
+                .values();
+        long missingBytes = 0;
+        for (DataFile dataFile : usesByColumn.isEmpty() ? List.<DataFile>of() : dataFiles) {
+            FileStructures file = getStructures(dataFile);
+            if (file.recordDemand(demand)) {
+                continue;
+            }
+            missingBytes += file.estimateMissingBytes(demand.uses());
+            if (!(demand.isScan()
+                    ? cache.hasCapacityForScans(missingBytes)
+                    : cache.hasCapacityForLookups(file, missingBytes))) {
+                break;
+            }
+            usesByColumn.forEach(
+                    uses -> tasks.add(CompletableFuture.runAsync(() -> file.buildStructures(uses), executor)));
+        }
+        return tasks;
+    }
+}

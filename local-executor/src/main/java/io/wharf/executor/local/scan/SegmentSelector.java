@@ -1,0 +1,306 @@
+package io.wharf.executor.local.scan;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.cache.ColumnUse;
+import io.wharf.executor.local.cache.SegmentReader;
+import io.wharf.executor.local.cache.TableCache;
+import io.wharf.executor.local.cache.TableCache.SegmentRows;
+import io.wharf.executor.local.column.KeySet;
+import io.wharf.executor.local.column.Positions;
+import io.wharf.executor.local.column.Prefetcher;
+import io.wharf.executor.local.column.Zone;
+import io.wharf.executor.local.runtime.Evaluator;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.optimizer.pruning.FilePruner;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the segments and candidate positions of one scan: by primary key if the filters give one, else by statistics and indexes. */
+record SegmentSelector(
+        TableSnapshot table,
+        TableCache cache,
+        List<ColumnUse> valueUses,
+        FilePruner pruner,
+        List<ColumnRange> ranges,
+        Execution execution) {
+    /** The cost of one key lookup, and of one visit to a segment, in rows. */
+    private static final int PROBE_COST = 2;
+
+    /** If an equality leaves more candidates than this, a range may leave fewer. */
+    private static final int MAX_CANDIDATES_WITHOUT_RANGE_INDEX = 1024;
+
+    /** Listing a larger share of a segment's rows costs more than scanning it. */
+    private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 8;
+
+    private static final int MIN_CANDIDATE_LIMIT = 4096;
+
+    private record ProbeResult(IndexProbe probe, Positions positions) {}
+
+    BoundScan selectSegments(List<IndexProbe> probes) {
+        List<KeyFilter> filters = new ArrayList<>(probes.size());
+        for (IndexProbe probe : probes) {
+            if (probe instanceof IndexProbe.Keys keys) {
+                filters.add(keys.filter());
+            }
+        }
+        RowBatch primaryKeys = combinePrimaryKeys(filters);
+        if (primaryKeys != null) {
+            return selectByPrimaryKeys(primaryKeys);
+        }
+        List<IndexProbe> columnProbes = new ArrayList<>(probes.size());
+        probes.forEach(probe -> addColumnProbes(probe, columnProbes));
+        return selectByIndexes(columnProbes);
+    }
+
+    /** Any column of a tuple may be the selective one. */
+    private static void addColumnProbes(IndexProbe probe, List<IndexProbe> columnProbes) {
+        if (!(probe instanceof IndexProbe.Keys(KeyFilter filter, var _))
+                || filter.columns().size() == 1) {
+            columnProbes.add(probe);
+            return;
+        }
+        for (int index = 0; index < filter.columns().size(); index++) {
+            ColumnDefinition column = filter.columns().get(index);
+            GroupTable keys = new GroupTable(List.of(column.type()));
+            keys.addGroups(filter.keys().selectColumns(List.of(index)));
+            columnProbes.add(new IndexProbe.Keys(new KeyFilter(List.of(column), keys.getKeys())));
+        }
+    }
+
+    /** Returns null unless the filters cover the primary key, with at most one of them holding several keys. */
+    private @Nullable RowBatch combinePrimaryKeys(List<KeyFilter> filters) {
+        TableDefinition definition = table.getDefinition();
+        List<ColumnVector> keyColumns = new ArrayList<>(definition.primaryKey().size());
+        KeyFilter multiKeyFilter = null;
+        for (int columnIndex : definition.primaryKey()) {
+            ColumnDefinition column = definition.columns().get(columnIndex);
+            KeyFilter best = null;
+            for (KeyFilter filter : filters) {
+                if (filter.columns().contains(column)
+                        && (best == null
+                                || filter.keys().rowCount() < best.keys().rowCount())) {
+                    best = filter;
+                }
+            }
+            if (best == null
+                    || (best.keys().rowCount() != 1 && multiKeyFilter != null && !multiKeyFilter.equals(best))) {
+                return null;
+            }
+            multiKeyFilter = best.keys().rowCount() == 1 ? multiKeyFilter : best;
+            keyColumns.add(best.keys().getColumn(best.columns().indexOf(column)));
+        }
+        int keyCount = multiKeyFilter == null ? 1 : multiKeyFilter.keys().rowCount();
+        keyColumns.replaceAll(
+                column -> column.size() == keyCount ? column : column.gather(new int[keyCount], keyCount));
+        return keyColumns.isEmpty() ? null : new RowBatch(keyColumns, keyCount);
+    }
+
+    private BoundScan selectByPrimaryKeys(RowBatch keys) {
+        execution.chargeRows((long) PROBE_COST * keys.rowCount());
+        long[] addresses = table.findKeys(keys);
+        Arrays.sort(addresses);
+        List<SegmentRows> found = new ArrayList<>();
+        long previousAddress = TableSnapshot.ABSENT;
+        long segmentStart = 0;
+        long segmentEnd = Long.MIN_VALUE;
+        for (long address : addresses) {
+            if (address == previousAddress) {
+                continue;
+            }
+            if (address >= segmentEnd) {
+                Segment segment = table.getSegment(address);
+                found.add(new SegmentRows(cache.openSegment(segment), new IntArrayList()));
+                segmentStart = segment.data().getFirstRowId();
+                segmentEnd = segmentStart + segment.data().getRowCount();
+            }
+            found.getLast().positions().add((int) (address - segmentStart));
+            previousAddress = address;
+        }
+        List<SegmentScan> segments = new ArrayList<>(found.size());
+        for (SegmentRows rows : cache.admitLookup(
+                table, found, valueUses, execution.getContext().cancellation())) {
+            segments.add(new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions())));
+        }
+        return BoundScan.of(segments);
+    }
+
+    private BoundScan selectByIndexes(List<IndexProbe> probes) {
+        List<SegmentReader> readers = new ArrayList<>();
+        long rowCount = 0;
+        for (Segment segment : pruner.selectSegments(
+                table,
+                value -> Evaluator.evaluateScalar(value, execution),
+                execution.getContext().session().getTimeZone())) {
+            readers.add(cache.openSegment(segment));
+            rowCount += segment.data().getRowCount();
+        }
+        cache.admitScan(table, readers, listUses(probes), execution.getContext().cancellation());
+        probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
+        extendBudgetForLookups(probes, readers.size(), rowCount);
+        List<SegmentScan> segments = new ArrayList<>(readers.size());
+        for (SegmentReader reader : readers) {
+            segments.add(new SegmentScan(reader, ranges, null));
+        }
+        return new BoundScan(segments, selected -> probeSegments(selected, probes), rowCount);
+    }
+
+    /** Returns those of {@code unprobed} in which a row can match, each with its candidates. */
+    private List<SegmentScan> probeSegments(List<SegmentScan> unprobed, List<IndexProbe> probes) {
+        List<SegmentReader> readers = new ArrayList<>(unprobed.size());
+        for (SegmentScan segment : unprobed) {
+            if (!isOutsideRanges(segment.getReader())) {
+                readers.add(segment.getReader());
+            }
+        }
+        if (readers.size() < Prefetcher.MIN_SEGMENT_COUNT
+                || probes.isEmpty()
+                || !(probes.getFirst() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys))
+                || keys.size() == 0) {
+            return searchIndexes(readers, probes);
+        }
+        Prefetcher prefetcher = new Prefetcher();
+        for (SegmentReader reader : readers) {
+            reader.prefetchIndex(filter.columns().getFirst(), keys, prefetcher);
+        }
+        prefetcher.loadAddresses();
+        List<SegmentScan> segments = searchIndexes(readers, probes);
+        for (SegmentScan segment : segments) {
+            segment.prefetchCandidates(prefetcher);
+        }
+        prefetcher.loadAddresses();
+        return segments;
+    }
+
+    private List<SegmentScan> searchIndexes(List<SegmentReader> readers, List<IndexProbe> probes) {
+        List<SegmentScan> segments = new ArrayList<>(readers.size());
+        for (SegmentReader reader : readers) {
+            ProbeResult probed = findCandidates(reader, probes);
+            Positions candidates = probed == null ? null : probed.positions();
+            if (candidates == null || candidates.size() > MAX_CANDIDATES_WITHOUT_RANGE_INDEX) {
+                candidates = findRangeCandidates(reader, candidates);
+            }
+            if (candidates == null || candidates.size() > 0) {
+                segments.add(
+                        probed != null && probed.positions().equals(candidates)
+                                ? createProbedScan(reader, probed)
+                                : new SegmentScan(reader, ranges, candidates));
+            }
+        }
+        return segments;
+    }
+
+    /** Returns the fewest candidates that any probe yields, or null if none narrows the segment. The cheapest probe is first. */
+    private @Nullable ProbeResult findCandidates(SegmentReader reader, List<IndexProbe> probes) {
+        Positions best = null;
+        ProbeResult result = null;
+        int maxCount = Math.max(MIN_CANDIDATE_LIMIT, reader.getRowCount() / MAX_CANDIDATE_FRACTION_DIVISOR);
+        for (IndexProbe probe : probes) {
+            if (best != null && best.size() <= probe.getLookupCount()) {
+                break;
+            }
+            execution.chargeRows((long) PROBE_COST * probe.getLookupCount());
+            Positions candidates =
+                    probe.findCandidates(reader, best == null ? maxCount : Math.min(maxCount, best.size()));
+            if (candidates != null && (best == null || candidates.size() < best.size())) {
+                best = candidates;
+                result = new ProbeResult(probe, candidates);
+            }
+        }
+        return result;
+    }
+
+    /** A long list of keys may cost as much as a scan on the general executor. A scan that a join repeats gets that only once. */
+    private void extendBudgetForLookups(List<IndexProbe> probes, int segmentCount, long rowCount) {
+        long lookupCount = 0;
+        for (IndexProbe probe : probes) {
+            lookupCount += probe.getLookupCount();
+        }
+        if (lookupCount > 1) {
+            long extension = Math.min(PROBE_COST * lookupCount * segmentCount, BoundScan.estimateGeneralCost(rowCount));
+            if (!execution
+                    .getRoot()
+                    .memoize(pruner, AtomicBoolean.class, AtomicBoolean::new)
+                    .getAndSet(true)) {
+                execution.extendBudget(extension);
+            }
+        }
+    }
+
+    private boolean isOutsideRanges(SegmentReader reader) {
+        Zone root = Zone.getRoot(reader.getRowCount());
+        for (ColumnRange range : ranges) {
+            if (range.excludesAll(reader.getZoneMap(range.column()).getBounds(root))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private SegmentScan createProbedScan(SegmentReader reader, ProbeResult probed) {
+        return probed.probe() instanceof IndexProbe.Keys(KeyFilter filter, KeySet keys) && keys.size() == 1
+                ? new SegmentScan(
+                        reader.openBucket(filter.columns().getFirst(), probed.positions()),
+                        listUndecidedRanges(reader, filter),
+                        probed.positions())
+                : new SegmentScan(reader, ranges, probed.positions());
+    }
+
+    /** Omits the range that an exact index has answered, which saves a cache miss for each candidate. */
+    private List<ColumnRange> listUndecidedRanges(SegmentReader reader, KeyFilter filter) {
+        if (filter.keys().rowCount() != 1
+                || !reader.hasExactIndex(filter.columns().getFirst())) {
+            return ranges;
+        }
+        long key = ((LongVector) filter.keys().getColumn(0)).getLong(0);
+        List<ColumnRange> undecided = new ArrayList<>(ranges.size());
+        for (ColumnRange range : ranges) {
+            if (range.column().id() != filter.columns().getFirst().id()
+                    || key < range.minimum()
+                    || key > range.maximum()) {
+                undecided.add(range);
+            }
+        }
+        return undecided;
+    }
+
+    /** Returns the matches of the first range that is narrow enough for an index and narrower than {@code known}, or else {@code known}. */
+    private @Nullable Positions findRangeCandidates(SegmentReader reader, @Nullable Positions known) {
+        int maxCount = known == null ? Integer.MAX_VALUE : known.size() / 4;
+        for (ColumnRange range : ranges) {
+
+            if (known != null && !range.isSingleValue()) {
+                cache.getUsage().recordUse(new ColumnUse(range.column(), ColumnUse.Kind.RANGE));
+            }
+            IntArrayList positions = range.isSingleValue()
+                    ? null
+                    : reader.findInRange(range.column(), range.minimum(), range.maximum(), maxCount);
+            if (positions != null) {
+                range.retainMatches(reader, positions);
+                return Positions.sortPositions(positions, reader.getRowCount());
+            }
+        }
+        return known;
+    }
+
+    /** A range index is loaded ahead only where no equality narrows the scan; otherwise few segments need one. */
+    private List<ColumnUse> listUses(List<IndexProbe> probes) {
+        List<ColumnUse> uses = new ArrayList<>(valueUses);
+        probes.forEach(probe -> probe.addUses(uses));
+        if (probes.isEmpty()) {
+            ranges.forEach(range -> uses.add(new ColumnUse(range.column(), ColumnUse.Kind.RANGE)));
+        }
+        return uses;
+    }
+}

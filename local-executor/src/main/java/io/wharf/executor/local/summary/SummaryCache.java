@@ -1,0 +1,227 @@
+package io.wharf.executor.local.summary;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.common.FatalErrors;
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.state.TableDifference;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's summaries: the partial results of recurring aggregates and top-N queries, which follow their tables by row
+ * differences. Queries advance them, and a periodic sweep advances those that no query has. Thread-safe.
+ */
+public final class SummaryCache implements AutoCloseable {
+    /** A summary, or a boundary of its buckets, is removed when no query has used it for this long. */
+    static final long EXPIRY_SECONDS = 330;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SummaryCache.class);
+    private static final long SWEEP_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int MAX_SHAPE_COUNT = 10_000;
+
+    /** A summary has several versions, and must leave room for others. */
+    private static final int SUMMARY_SIZE_DIVISOR = 6;
+
+    /** The queries that summaries have answered, and the table rows that were read to build and update them. */
+    public record Statistics(long answerCount, long rowCount) {}
+
+    /** {@code updateCost} is the fixed cost, in rows, of answering one query from a summary */
+    public record Settings(long capacityBytes, int updateCost) {
+        public static Settings createDefault() {
+            return new Settings(MemoryUse.SUMMARY_CACHE.getLimitBytes(), 8192);
+        }
+    }
+
+    private final long capacityBytes;
+    private final int updateCost;
+    private final Cache<Object, SummaryShape.Token> shapes = Caffeine.newBuilder()
+            .maximumSize(MAX_SHAPE_COUNT)
+            .executor(Runnable::run)
+            .build();
+    private final Cache<Object, SummaryEntry> entries;
+    private final SummaryWorkers workers = new SummaryWorkers();
+    private final ExecutorService queueThreads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("summary-queue-", 0).daemon().factory());
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("summary-sweeper").daemon().factory());
+    private final LongAdder answerCount = new LongAdder();
+    private final LongAdder rowCount = new LongAdder();
+
+    public SummaryCache(Settings settings) {
+        this.capacityBytes = settings.capacityBytes();
+        this.updateCost = settings.updateCost();
+        this.entries = Caffeine.newBuilder()
+                .maximumWeight(capacityBytes)
+                .<Object, SummaryEntry>weigher((_, entry) -> entry.getWeightBytes())
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** Starts the sweeps. {@code latestSnapshots} returns the newest snapshot of each database that the node follows. */
+    public void followDatabases(Supplier<List<DatabaseSnapshot>> latestSnapshots) {
+        var _ = sweeper.scheduleWithFixedDelay(
+                FatalErrors.guardTask(() -> sweepSummaries(latestSnapshots.get(), System.nanoTime() - SWEEP_NANOS)),
+                SWEEP_NANOS,
+                SWEEP_NANOS,
+                TimeUnit.NANOSECONDS);
+    }
+
+    /** Derives the versions for {@code preview}, so that after its bulk write commits, queries find a close version. */
+    public void prepareCommit(DatabaseSnapshot preview) {
+        var _ = workers.consumeTasks(List.copyOf(entries.asMap().values()), queue -> {
+            for (SummaryEntry entry = queue.poll(); entry != null; entry = queue.poll()) {
+                updateInBackground(entry, List.of(preview), SummaryUpdate.Mode.UNLOCKED, update -> {
+                    if (update.estimateDifferenceCost() > SummaryVersions.MAX_NEAR_ROW_COUNT) {
+                        update.prepareVersion(false);
+                    }
+                });
+            }
+            return true;
+        });
+    }
+
+    public Statistics getStatistics() {
+        return new Statistics(answerCount.sum(), rowCount.sum());
+    }
+
+    @Override
+    public void close() {
+        sweeper.shutdownNow();
+        queueThreads.shutdown();
+        workers.close();
+    }
+
+    /** Advances or removes the versions that were created before {@code minNanos}, which releases their snapshots. */
+    void sweepSummaries(List<DatabaseSnapshot> latestSnapshots, long minNanos) {
+        long minUseSeconds = getClockSeconds() - EXPIRY_SECONDS;
+        entries.asMap().values().removeIf(entry -> entry.getLastUseSeconds() < minUseSeconds);
+        for (SummaryEntry entry : entries.asMap().values()) {
+            SummaryRequest request = entry.getBackgroundRequest();
+            List<SummaryVersions.Version> recent = entry.getVersions().recent();
+            if (request == null || recent.isEmpty()) {
+                continue;
+            }
+            if (recent.getLast().creationNanos() - minNanos < 0) {
+                updateInBackground(entry, latestSnapshots, SummaryUpdate.Mode.LOCKING, update -> {
+                    if (!entry.admitSweep(update.estimateDifferenceCost()) || !update.prepareVersion(true)) {
+                        changeVersions(request, entry, SummaryVersions::removeAll);
+                    }
+                    entry.recordSweep(update.getScanCost());
+                });
+            }
+            changeVersions(request, entry, versions -> versions.removeOlder(minNanos));
+            entry.renewBackgroundRequest();
+        }
+    }
+
+    /** Runs {@code action} for the one of {@code snapshots} that has the entry's tables. A query repeats what fails here. */
+    private static void updateInBackground(
+            SummaryEntry entry,
+            List<DatabaseSnapshot> snapshots,
+            SummaryUpdate.Mode mode,
+            Consumer<SummaryUpdate> action) {
+        SummaryRequest request = entry.getBackgroundRequest();
+        for (DatabaseSnapshot snapshot : snapshots) {
+            if (request != null && hasSameTables(request, snapshot)) {
+                try (SummaryUpdate update = new SummaryUpdate(request.withSnapshot(snapshot), entry, mode, false)) {
+                    action.accept(update);
+                } catch (RuntimeException e) {
+                    LOGGER.debug("Cannot update a summary to version {}: {}", snapshot.getVersion(), e.toString());
+                }
+            }
+        }
+    }
+
+    private static boolean hasSameTables(SummaryRequest request, DatabaseSnapshot snapshot) {
+        SummaryShape shape = request.shape();
+        return Stream.concat(
+                        Stream.of(shape.pipeline().access()),
+                        shape.dimensions().stream().map(Dimension::access))
+                .allMatch(access -> TableDifference.containsLineage(snapshot, access.getTable(request.execution())));
+    }
+
+    static long getClockSeconds() {
+        return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    }
+
+    SummaryShape.Token internShape(Object definition) {
+        return shapes.get(definition, _ -> new SummaryShape.Token());
+    }
+
+    @Nullable
+    SummaryEntry findEntry(Object key) {
+        return entries.getIfPresent(key);
+    }
+
+    SummaryEntry getEntry(Object key) {
+        return entries.get(key, _ -> new SummaryEntry(updateCost, queueThreads));
+    }
+
+    void changeVersions(SummaryRequest request, SummaryEntry entry, UnaryOperator<SummaryVersions> change) {
+        if (entry.changeVersions(request, change)) {
+            // Caffeine weighs an entry only when it is written.
+            entries.asMap().replace(request.key(), entry, entry);
+        }
+    }
+
+    /** Returns the cost of the smallest scan that a summary replaces. */
+    int getMinDirectCost() {
+        return SummaryEntry.MIN_COST_RATIO * updateCost;
+    }
+
+    SummaryWorkers getWorkers() {
+        return workers;
+    }
+
+    long getSizeBytes() {
+        return entries.asMap().values().stream()
+                .mapToLong(entry -> entry.getVersions().getSizeBytes())
+                .sum();
+    }
+
+    long getMaxSummaryBytes() {
+        return capacityBytes / SUMMARY_SIZE_DIVISOR;
+    }
+
+    /** Throws a cost limit if one version, or the parts that all threads have built of it, are too large. */
+    void checkSize(long versionBytes, long allPartsBytes) {
+        if (versionBytes > getMaxSummaryBytes() || allPartsBytes > capacityBytes) {
+            throw FallbackException.createCostLimit("a summary exceeds " + getMaxSummaryBytes() + " bytes");
+        }
+    }
+
+    /** Returns whether a summary has answered an operator of {@code execution} since the previous call. */
+    public static boolean takeAnswerFlag(Execution execution) {
+        return getAnswerFlag(execution).getAndSet(false);
+    }
+
+    private static AtomicBoolean getAnswerFlag(Execution execution) {
+        return execution.getRoot().memoize(SummaryCache.class, AtomicBoolean.class, AtomicBoolean::new);
+    }
+
+    void recordAnswer(Execution execution) {
+        getAnswerFlag(execution).set(true);
+        answerCount.increment();
+    }
+
+    void recordRows(int count) {
+        rowCount.add(count);
+    }
+}

@@ -1,0 +1,127 @@
+package io.wharf.executor.point;
+
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.executor.vector.Vectors;
+import io.wharf.sql.command.Write;
+import io.wharf.table.index.StaleLookups;
+import io.wharf.table.state.DatabaseState;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a {@link PointWrite} lists, and the target rows that their keys had in one committed state. A run on any
+ * workspace reads only the target rows that differ from those. One thread at a time uses it.
+ */
+public final class SourceRows {
+    private record Prefetched(DatabaseState state, TargetRows targets) {}
+
+    private final PointWrite write;
+    private final PointProgram program;
+    private final RowBatch source;
+    private @Nullable Prefetched prefetched;
+
+    SourceRows(PointWrite write, PointProgram program, RowBatch source) {
+        this.write = write;
+        this.program = program;
+        this.source = source;
+    }
+
+    public PointWrite getWrite() {
+        return write;
+    }
+
+    public int getRowCount() {
+        return source.rowCount();
+    }
+
+    public int getRowNumber(int rowIndex) {
+        return (int) ((LongVector) source.columns().getLast()).getLong(rowIndex);
+    }
+
+    /** Returns, for each row number below {@code rowNumberLimit}, how many rows of {@code sources} with a lower number read the same key. */
+    public static int[] countEarlierKeyUses(List<SourceRows> sources, int rowNumberLimit) {
+        int[] counts = new int[rowNumberLimit];
+        TargetReader reader = sources.getFirst().program.findTargetReader();
+        if (reader == null) {
+            return counts;
+        }
+        GroupTable keys = new GroupTable(reader.getKeyTypes());
+        int[] keyIds = new int[rowNumberLimit];
+        Arrays.fill(keyIds, GroupTable.ABSENT);
+        for (SourceRows rows : sources) {
+            int[] groupIds = keys.addGroups(reader.selectKeys(rows.source));
+            for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+                keyIds[rows.getRowNumber(rowIndex)] = groupIds[rowIndex];
+            }
+        }
+        int[] useCounts = new int[keys.getGroupCount()];
+        for (int rowNumber = 0; rowNumber < rowNumberLimit; rowNumber++) {
+            counts[rowNumber] = keyIds[rowNumber] == GroupTable.ABSENT ? 0 : useCounts[keyIds[rowNumber]]++;
+        }
+        return counts;
+    }
+
+    /** Reads the target rows in {@code state}, which is the snapshot of {@code context}, unless an earlier call has. */
+    public void prefetchTargets(DatabaseState state, ExecutionContext context) {
+        TargetReader reader = program.findTargetReader();
+        if (reader != null && prefetched == null) {
+            prefetched = new Prefetched(
+                    state,
+                    context.cancellation()
+                            .runWithCancellableWaits(() -> reader.readRows(reader.selectKeys(source), context)));
+        }
+    }
+
+    /** Drops the prefetched target rows, and the reference to their state. */
+    public void releaseTargets() {
+        prefetched = null;
+    }
+
+    /** Returns the rows of {@link Write#changes} on the snapshot of {@code context}. */
+    public RowBatch computeChanges(ExecutionContext context) {
+        RowBatch changes = sortChanges(computeNumberedChanges(Vectors.createIndexes(getRowCount()), context));
+        return new RowBatch(changes.columns().subList(0, changes.columns().size() - 1), changes.rowCount());
+    }
+
+    /** Returns the changes of the rows at the ascending {@code rowIndexes}, in no order. An added last column has the row number. */
+    public List<RowBatch> computeNumberedChanges(int[] rowIndexes, ExecutionContext context) {
+        RowBatch rows = rowIndexes.length == getRowCount() ? source : source.gather(rowIndexes, rowIndexes.length);
+        TargetReader reader = program.findTargetReader();
+        return reader == null
+                ? List.of(rows)
+                : program.computeChanges(
+                        rows, readTargets(reader, reader.selectKeys(rows), rowIndexes, context), context);
+    }
+
+    /** Returns results of {@link #computeNumberedChanges} in the order of their row numbers. */
+    public RowBatch sortChanges(List<RowBatch> batches) {
+        RowBatch changes = RowBatch.concatenate(program.getChangeTypes(), batches);
+        long[] rowNumbers = ((LongVector) changes.columns().getLast()).getValues();
+        for (int index = 1; index < changes.rowCount(); index++) {
+            if (rowNumbers[index] < rowNumbers[index - 1]) {
+                int[] order = Vectors.createIndexes(changes.rowCount());
+                LongArrays.quickSortIndirect(order, rowNumbers, 0, order.length);
+                return changes.gather(order, order.length);
+            }
+        }
+        return changes;
+    }
+
+    private TargetRows readTargets(TargetReader reader, RowBatch keys, int[] rowIndexes, ExecutionContext context) {
+        if (prefetched == null) {
+            return reader.readRows(keys, context);
+        }
+        TargetRows targets = prefetched.targets.selectKeys(rowIndexes);
+        int[] staleIndexes = StaleLookups.findStaleIndexes(
+                prefetched.state, context.snapshot(), reader.getTableId(), keys, targets.listAddresses());
+        return staleIndexes.length == 0
+                ? targets
+                : targets.replaceKeys(
+                        staleIndexes, reader.readRows(keys.gather(staleIndexes, staleIndexes.length), context));
+    }
+}

@@ -1,0 +1,145 @@
+package io.wharf.executor.point;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Booleans;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.local.vector.GroupTable;
+import io.wharf.executor.merge.KeyedWrite;
+import io.wharf.executor.vector.Vectors;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.table.TableSnapshot;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads some columns of a write's target by primary key. Thread-safe. */
+final class TargetReader {
+    private final long tableId;
+    private final List<SqlType> keyTypes;
+    private final boolean hasWideNumericKey;
+
+    /** The address and, if any column is read, the key and the other columns. */
+    private final List<Symbol> outputs;
+
+    private final @Nullable PreparedQuery query;
+
+    /** Reads those of {@code usedSymbols} that are columns of {@code target}. */
+    TargetReader(Plan.TableScan target, List<Symbol> usedSymbols, QueryExecutor executor) {
+        List<Symbol> key = KeyedWrite.listKeySymbols(target);
+        List<Symbol> columns =
+                target.columns().stream().filter(usedSymbols::contains).toList();
+        tableId = target.table().id();
+        keyTypes = key.stream().map(Symbol::type).toList();
+        hasWideNumericKey = keyTypes.stream().anyMatch(TargetReader::isWideNumeric);
+        outputs = Stream.of(List.of(Objects.requireNonNull(target.rowAddress())), key, columns)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        Expression hasKey = new Expression.SubqueryComparison(
+                ComparisonOperator.EQUAL,
+                false,
+                key.stream().<Expression>map(Expression.Column::new).toList(),
+                new Plan.InputRelation(
+                        "keys",
+                        key.stream()
+                                .map(symbol -> new Symbol(Integer.MAX_VALUE - symbol.id(), symbol.type()))
+                                .toList()));
+        query = columns.isEmpty()
+                ? null
+                : executor.prepareQuery(Plans.selectOutputs(new Plan.Filter(target, hasKey), outputs));
+    }
+
+    long getTableId() {
+        return tableId;
+    }
+
+    List<SqlType> getKeyTypes() {
+        return keyTypes;
+    }
+
+    int getColumnIndex(Symbol symbol) {
+        return outputs.indexOf(symbol);
+    }
+
+    /** Returns the first columns of {@code source} in the types of the key. A value that no key can equal becomes NULL. */
+    RowBatch selectKeys(RowBatch source) {
+        RowBatch keys = Vectors.convertExactly(
+                new RowBatch(source.columns().subList(0, keyTypes.size()), source.rowCount()), keyTypes);
+        return hasWideNumericKey
+                ? new RowBatch(
+                        keys.columns().stream()
+                                .map(TargetReader::nullifyUnrepresentableValues)
+                                .toList(),
+                        keys.rowCount())
+                : keys;
+    }
+
+    private static boolean isWideNumeric(SqlType type) {
+        return type.kind() == TypeKind.NUMERIC && type.precision() > SqlType.MAX_SHORT_NUMERIC_PRECISION;
+    }
+
+    /** The vector of a wide numeric holds any number, but the general executor rejects one outside the precision or scale. */
+    private static ColumnVector nullifyUnrepresentableValues(ColumnVector vector) {
+        SqlType type = vector.getType();
+        if (!isWideNumeric(type)) {
+            return vector;
+        }
+        BigDecimal limit = BigDecimal.ONE.scaleByPowerOfTen(type.precision() - type.scale());
+        VectorBuilder builder = new VectorBuilder(type, vector.size());
+        for (int index = 0; index < vector.size(); index++) {
+            builder.appendValue(
+                    vector.getValue(index) instanceof BigDecimal value
+                                    && value.stripTrailingZeros().scale() <= type.scale()
+                                    && value.abs().compareTo(limit) < 0
+                            ? value
+                            : null);
+        }
+        return builder.build();
+    }
+
+    TargetRows readRows(RowBatch keys, ExecutionContext context) {
+        if (query == null) {
+            long[] addresses = context.snapshot().getTable(tableId).findKeys(keys);
+            return new TargetRows(
+                    new RowBatch(
+                            List.of(new LongVector(SqlType.BIGINT, addresses.length, null, addresses)),
+                            addresses.length),
+                    IntStream.range(0, addresses.length)
+                            .map(index -> addresses[index] == TableSnapshot.ABSENT ? GroupTable.ABSENT : index)
+                            .toArray());
+        }
+        RowBatch rows = RowBatch.concatenate(
+                Lists.transform(outputs, Symbol::type),
+                query.execute(context.withInput(removeNullKeys(keys))).readAllBatches(PointProgram.MAX_ROW_BYTES));
+        // The keys of a table are distinct, so the id of each group is the index of its row.
+        GroupTable foundKeys = new GroupTable(keyTypes);
+        foundKeys.addGroups(new RowBatch(rows.columns().subList(1, 1 + keyTypes.size()), rows.rowCount()));
+        return new TargetRows(rows, foundKeys.findGroups(keys));
+    }
+
+    private static RowBatch removeNullKeys(RowBatch keys) {
+        boolean[] nullRows = Vectors.findNullRows(keys);
+        if (!Booleans.contains(nullRows, true)) {
+            return keys;
+        }
+        int[] indexes = IntStream.range(0, keys.rowCount())
+                .filter(index -> !nullRows[index])
+                .toArray();
+        return keys.gather(indexes, indexes.length);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.optimizer.pruning;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.optimizer.rewrite;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,0 @@
-package io.wharf.table;
-
-import io.wharf.data.TableDefinition;
-import java.util.List;
-
-/** Files that a commit is about to add to {@code table}. Their first row ids are not final. */
-public record NewFiles(TableDefinition table, List<DataFile> files) {}

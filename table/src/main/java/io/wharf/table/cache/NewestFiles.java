@@ -1,0 +1,42 @@
+package io.wharf.table.cache;
+
+import com.google.common.collect.Lists;
+import io.wharf.table.DataFile;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Orders a table's files by how likely queries are to read them. */
+public final class NewestFiles {
+    /** More do not fit in the memory mappings of a node's caches. */
+    private static final int MAX_FILE_COUNT = 10_000;
+
+    private NewestFiles() {}
+
+    /** Returns a bounded number of files, from the row id spaces in turn, and the newest of each first. */
+    public static List<DataFile> listFiles(TableSnapshot table) {
+        List<Segment> segments = table.getSegments();
+        List<List<Segment>> spaces = RowIdSpace.COMMITTED.stream()
+                .map(space -> segments.subList(findIndex(segments, space.firstId), findIndex(segments, space.endId))
+                        .reversed())
+                .toList();
+        List<DataFile> files = new ArrayList<>();
+        for (int index = 0; index < segments.size() && files.size() < MAX_FILE_COUNT; index++) {
+            for (List<Segment> space : spaces) {
+                if (index < space.size() && space.get(index).data() instanceof DataFile file) {
+                    files.add(file);
+                }
+            }
+        }
+        return files;
+    }
+
+    private static int findIndex(List<Segment> segments, long rowId) {
+        int index = Collections.binarySearch(
+                Lists.transform(segments, segment -> segment.data().getFirstRowId()), rowId);
+        return index < 0 ? -index - 1 : index;
+    }
+}

@@ -1,0 +1,115 @@
+package io.wharf.table.index;
+
+import io.wharf.table.TableStorage;
+import io.wharf.table.cache.DownloadPolicy.ObjectKind;
+import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.cache.ObjectTrailer;
+import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.key.KeyIndex;
+import io.wharf.table.key.KeyIndexReader;
+import io.wharf.table.key.ProbeKeys;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.StoredFile;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A file's key index while the node has no copy of it. Its Bloom filter may be cached by itself. Thread-safe. */
+public final class RemoteKeyIndex {
+    /** Up to this many probes for absent keys are cheaper than the download of the Bloom filter. */
+    private static final int MAX_UNFILTERED_PROBE_COUNT = 4;
+
+    /** A larger part of an index is not copied to the heap. */
+    private static final int MAX_SUBSET_DIVISOR = 8;
+
+    /** The bytes whose download takes as long as a round trip. */
+    private static final int ROUND_TRIP_BYTES = 256 << 10;
+
+    private final StoredFile file;
+    private final TableStorage storage;
+    private final ObjectReference object;
+    private final AtomicLong missCount = new AtomicLong();
+    private volatile LocalObjectCache.@Nullable Entry filterEntry;
+
+    public RemoteKeyIndex(StoredFile file) {
+        this.file = file;
+        storage = file.getStorage();
+        object = file.getDescriptor().getKeyIndex().getObject();
+    }
+
+    /** Returns whether the cached Bloom filter excludes all of {@code keys}. It does not block. */
+    public boolean excludesKeys(ProbeKeys keys) {
+        KeyIndex filter = findMappedFilter();
+        return filter != null && collectCodes(keys, filter, 1).isEmpty();
+    }
+
+    /** See {@link StoredFile#loadKeyIndex(ProbeKeys, IntPredicate)}. */
+    public Optional<KeyIndex> loadEntries(ProbeKeys keys, IntPredicate isDeleted) {
+        KeyIndex filter = findMappedFilter();
+        if (filter == null && missCount.get() + keys.countKeys() > MAX_UNFILTERED_PROBE_COUNT) {
+            filter = tryLoadFilter();
+        }
+        int codeLimit = file.getRowCount() / MAX_SUBSET_DIVISOR + 1;
+        LongArrayList codes = collectCodes(keys, filter, codeLimit);
+        if (codes.isEmpty()) {
+            return Optional.empty();
+        }
+        long readBytes = ROUND_TRIP_BYTES + (long) codes.size() * ObjectTrailer.BLOCK_BYTES;
+        if (codes.size() == codeLimit
+                || storage.getDownloadPolicy()
+                        .admitDownload(ObjectKind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
+            return Optional.of(file.loadKeyIndex());
+        }
+        storage.getDownloadPolicy().recordRead(ObjectKind.KEY_INDEX, object, readBytes, () -> {
+            var _ = file.loadKeyIndex();
+        });
+        Optional<KeyIndex> subset = new KeyIndexReader(this::readRanges, file.getRowCount())
+                .readSubset(codes.longStream().sorted().toArray(), isDeleted);
+        if (subset.isEmpty()) {
+            missCount.addAndGet(codes.size());
+        }
+        return subset;
+    }
+
+    /** Returns null if the filter is useless or does not fit in the cache. */
+    public @Nullable KeyIndex tryLoadFilter() {
+        ByteRange range = KeyIndexReader.getFilterRange(file.getRowCount());
+        String cacheKey = object.getKey() + "#filter";
+        if (file.hasDenseKeys()
+                || !storage.getDownloadPolicy()
+                        .admitDownload(ObjectKind.BLOOM_FILTER, cacheKey, range.length(), range.length())) {
+            return null;
+        }
+        LocalObjectCache cache = storage.getObjectCache();
+        KeyIndex filter = cache.mapIndex(() -> cache.downloadObject(
+                cacheKey,
+                range.length(),
+                LocalObjectCache.createLoader(
+                        cacheKey, () -> readRanges(List.of(range)).getFirst())));
+        filterEntry = cache.findEntry(cacheKey);
+        return filter;
+    }
+
+    private @Nullable KeyIndex findMappedFilter() {
+        LocalObjectCache.Entry entry = filterEntry;
+        return entry == null ? null : entry.findMappedIndex();
+    }
+
+    private List<ByteBuffer> readRanges(List<ByteRange> ranges) {
+        return storage.getRangeCache().readRanges(object, ranges);
+    }
+
+    private static LongArrayList collectCodes(ProbeKeys keys, @Nullable KeyIndex filter, int maxCount) {
+        LongArrayList codes = new LongArrayList();
+        keys.visitCodes(filter, code -> {
+            if (codes.size() < maxCount) {
+                codes.add(code);
+            }
+        });
+        return codes;
+    }
+}

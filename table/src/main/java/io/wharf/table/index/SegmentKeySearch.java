@@ -1,0 +1,116 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.Lists;
+import io.wharf.table.TableStorage;
+import io.wharf.table.key.KeyIndex;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.ProbeKeys;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.SegmentRows;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches segments for the keys of one lookup. A file whose key index is not cached is deferred: it is read only if
+ * the cached segments leave a key in its range unfound, and then in parallel with the next ones.
+ */
+public final class SegmentKeySearch {
+    private record DeferredFile(TableSegment segment, StoredFile file, int firstRank, int endRank) {}
+
+    private record UnfilteredSearch(TableSegment segment, int firstRank, int endRank) {}
+
+    private final KeyLookup lookup;
+    private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
+    private final List<DeferredFile> deferredFiles = new ArrayList<>();
+
+    /** Null until the search meets a file. A tail alone needs no shared filter. */
+    private @Nullable TableStorage storage;
+
+    public SegmentKeySearch(KeyLookup lookup) {
+        this.lookup = lookup;
+    }
+
+    public KeyLookup getLookup() {
+        return lookup;
+    }
+
+    /** Searches {@code segment}, now or in {@link #finishSearch}, for the keys in {@code [fromRank, toRank)}. */
+    public void searchSegment(TableSegment segment, int fromRank, int toRank) {
+        SegmentRows rows = segment.getRows();
+        int firstRank = lookup.findFirstRank(rows.getKeyRange(), fromRank, toRank);
+        int endRank = lookup.findEndRank(rows.getKeyRange(), firstRank, toRank);
+        if (!lookup.hasPendingKey(firstRank, endRank) || segment.getLiveRowCount() == 0) {
+            return;
+        }
+        if (rows instanceof StoredFile file) {
+            storage = file.getStorage();
+        }
+        boolean isFiltered = lookup.restrictKeys(segment.getFilterMembership());
+        if (!isFiltered || lookup.hasPendingKey(firstRank, endRank)) {
+            if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
+                if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
+                    deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
+                }
+            } else {
+                rows.findKeys(lookup, firstRank, endRank, segment.getMask()::isDeleted);
+                if (!isFiltered && !(rows instanceof MemoryChunk chunk && !chunk.isSealed())) {
+                    unfilteredSearches.add(new UnfilteredSearch(segment, firstRank, endRank));
+                }
+            }
+        }
+        lookup.restrictKeys(null);
+    }
+
+    /** Throws 53000 if it needs uncached key indexes, and the node cannot keep up with such reads. */
+    public void finishSearch() {
+        if (storage != null && deferredFiles.stream().anyMatch(this::hasPendingKey)) {
+            storage.getLookupAdmission().runRead(this::searchDeferredFiles);
+        }
+        // A shared filter would not have excluded the keys that another segment has.
+        for (UnfilteredSearch search : unfilteredSearches) {
+            int missCount = lookup.countPendingKeys(search.firstRank, search.endRank);
+            if (missCount > 0
+                    && storage != null
+                    && search.segment.getFilterMembership().addMisses(missCount, search.segment.getRowCount())) {
+                storage.addToKeyFilter(search.segment);
+            }
+        }
+    }
+
+    private void searchDeferredFiles() {
+        for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
+            List<DeferredFile> group =
+                    candidates.stream().filter(this::hasPendingKey).toList();
+            List<Optional<KeyIndex>> indexes = candidates
+                    .getFirst()
+                    .file
+                    .getStorage()
+                    .getIndexReaders()
+                    .mapInParallel(group.stream().map(this::prepareRead).toList(), Supplier::get);
+            for (int index = 0; index < group.size(); index++) {
+                DeferredFile deferred = group.get(index);
+                indexes.get(index)
+                        .ifPresent(keyIndex -> keyIndex.findKeys(
+                                lookup,
+                                deferred.firstRank,
+                                deferred.endRank,
+                                deferred.segment.getMask()::isDeleted,
+                                deferred.segment.getFirstRowId()));
+            }
+        }
+    }
+
+    private boolean hasPendingKey(DeferredFile deferred) {
+        return lookup.hasPendingKey(deferred.firstRank, deferred.endRank);
+    }
+
+    private Supplier<Optional<KeyIndex>> prepareRead(DeferredFile deferred) {
+        ProbeKeys keys = lookup.selectKeys(deferred.firstRank, deferred.endRank);
+        return () -> deferred.file.loadKeyIndex(keys, deferred.segment.getMask()::isDeleted);
+    }
+}

@@ -1,0 +1,111 @@
+package io.wharf.table.state;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.DefinitionMigration;
+import io.wharf.table.encoding.EncodedVector;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.LazyRows;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
+final class ChangeApplier {
+    private ChangeApplier() {}
+
+    static DatabaseState applyChanges(DatabaseState original, TransactionChanges changes) {
+        DatabaseState state = applySchemaChanges(original, changes);
+        for (TableWrite write : changes.getWritesList()) {
+            state = state.withTable(applyWrite(state.getStorage(), state.getTableState(write.getTableId()), write));
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            state = state.withTable(
+                    applyRewrite(state.getStorage(), state.getTableState(rewrite.getTableId()), rewrite));
+        }
+        for (long tableId : changes.getSealedTableIdsList()) {
+            TableState table = state.findTableState(tableId);
+            state = table == null ? state : state.withTable(table.sealChunks());
+        }
+        return state;
+    }
+
+    static DatabaseState applySchemaChanges(DatabaseState state, TransactionChanges changes) {
+        FormatVersions.checkVersion("commit", changes.getFormatVersion(), FormatVersions.TRANSACTION_CHANGES);
+        return changes.getSchemaChangesCount() == 0
+                ? state
+                : state.applySchemaChanges(changes.getSchemaChangesList().stream()
+                        .map(change -> DefinitionMigration.migrateChange(change, changes.getFormatVersion()))
+                        .map(DefinitionEncoding::decodeChange)
+                        .toList());
+    }
+
+    /** Returns {@code table} without the rows that {@code write} deletes, or empty if one of them is not live. */
+    static Optional<TableState> applyDeletes(TableStorage storage, TableState table, TableWrite write) {
+        Optional<TableState> result = Optional.of(table);
+        RowIdSet restoredIds = RowIdSet.decodeSet(write.getRestoredRowIds());
+        for (ObjectReference file : write.getDeleteFilesList()) {
+            result = result.flatMap(state -> state.deleteIds(storage.loadDeleteFile(file), restoredIds));
+        }
+        return write.getDeletedRowIds().isEmpty()
+                ? result
+                : result.flatMap(state -> state.deleteIds(RowIdSet.decodeSet(write.getDeletedRowIds())));
+    }
+
+    private static TableState applyWrite(TableStorage storage, TableState original, TableWrite write) {
+        TableState table = applyDeletes(storage, original.countChange(), write)
+                .orElseThrow(() -> new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "commit deletes a row of table %s that is not live"
+                                .formatted(original.getDefinition().name())));
+        for (SegmentRecord file : write.getFilesList()) {
+            table = table.appendFile(RowIdSpace.BULK, storage, file.getFile(), TableSegment.decodeMask(file));
+        }
+        return write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
+    }
+
+    private static TableState appendInlineRows(TableState table, TableWrite write) {
+        List<EncodedVector> columns = RowBatchEncoding.splitColumns(write.getInlineRows(), table.getColumnTypes());
+        int rowCount = RowBatchEncoding.readRowCount(write.getInlineRows());
+        int newRowCount = Objects.checkIndex(rowCount - write.getUpdatedRowCount(), rowCount + 1);
+        return table.appendRows(RowIdSpace.INLINE, LazyRows.selectRows(columns, 0, newRowCount))
+                .appendRows(RowIdSpace.UPDATED, LazyRows.selectRows(columns, newRowCount, rowCount));
+    }
+
+    /** Replaces the inputs with the outputs, in which the rows that were deleted during the rewrite are masked. */
+    private static TableState applyRewrite(TableStorage storage, TableState table, Rewrite rewrite) {
+        if (!ChangeValidator.areInputsPresent(table, rewrite)) {
+            return SegmentRealignment.applyRewrite(storage, table, rewrite);
+        }
+        SegmentTree tree = table.getTree();
+        RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
+        for (Rewrite.Input input : rewrite.getInputsList()) {
+            TableSegment segment = Objects.requireNonNull(tree.findSegment(input.getFirstRowId()));
+            segment.collectLiveIds(liveIdBuilder);
+            tree = tree.removeSegment(segment);
+        }
+        RowIdSet liveIds = liveIdBuilder.build();
+        int movedRowCount = 0;
+        for (SegmentRecord output : rewrite.getOutputsList()) {
+            RowIdSet rowIds = RowIdSet.decodeSet(output.getRowIds());
+            StoredFile file = new StoredFile(storage, output.getFile(), rowIds, table.getKeyColumns());
+            TableSegment segment = new TableSegment(file, PagedMask.EMPTY).deleteIds(rowIds.subtract(liveIds));
+            movedRowCount += segment.getLiveRowCount();
+            tree = tree.putSegment(segment);
+        }
+        // The inputs may have live rows that the writer of the rewrite held in other segments.
+        return movedRowCount == liveIds.size()
+                ? table.withTree(tree)
+                : SegmentRealignment.applyRewrite(storage, table, rewrite);
+    }
+}

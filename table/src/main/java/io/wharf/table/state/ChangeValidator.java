@@ -1,0 +1,201 @@
+package io.wharf.table.state;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.EncodedVector;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.RelationPrecondition;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableRead;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.write.SegmentRewriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The owner's check of a commit against the newest state. It needs no history and reads no file or key index. */
+public final class ChangeValidator {
+    public static final String CONCURRENT_SCHEMA_CHANGE = "concurrent schema change";
+    public static final String CONCURRENT_UPDATE = "concurrent update";
+    public static final String CONCURRENT_INSERT = "concurrent insert of the same key";
+    private static final String STALE_READ = "read/write dependencies among transactions";
+    private static final ChangeCheck VALID = new ChangeCheck.Valid();
+    private static final ChangeCheck REVALIDATE = new ChangeCheck.Revalidate();
+
+    /** Bounds the owner's work for one chunk. The writer compares more keys itself. */
+    private static final int MAX_COMPARED_KEY_COUNT = 30_000;
+
+    private ChangeValidator() {}
+
+    static ChangeCheck checkChanges(DatabaseState state, TransactionChanges changes) {
+        Optional<String> violation = findViolatedPrecondition(state, changes);
+        if (violation.isPresent()) {
+            return new ChangeCheck.Conflict(violation.get());
+        }
+        DatabaseState altered;
+        try {
+            altered = ChangeApplier.applySchemaChanges(state, changes);
+        } catch (WharfException exception) {
+            return new ChangeCheck.Conflict(describeSchemaConflict(exception));
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            if (!areInputsPresent(altered.getTableState(rewrite.getTableId()), rewrite)) {
+                return new ChangeCheck.Conflict("concurrent rewrite of the same segments");
+            }
+        }
+        for (TableWrite write : changes.getWritesList()) {
+            TableState committed = state.findTableState(write.getTableId());
+            if (committed != null
+                    && committed.getChangeCount() != write.getValidated().getChangeCount()) {
+                ChangeCheck check = checkWrite(state.getStorage(), altered.getTableState(write.getTableId()), write);
+                if (!(check instanceof ChangeCheck.Valid)) {
+                    return check;
+                }
+            }
+        }
+        return VALID;
+    }
+
+    public static String describeStaleRead(TableDefinition table) {
+        return "%s: a concurrent transaction changed table \"%s\"".formatted(STALE_READ, table.name());
+    }
+
+    public static String describeSchemaConflict(WharfException cause) {
+        return CONCURRENT_SCHEMA_CHANGE + ": " + cause.getMessage();
+    }
+
+    /** Returns the reason if a relation that {@code changes} rely on, or a table that they read, has changed. */
+    public static Optional<String> findViolatedPrecondition(DatabaseState state, TransactionChanges changes) {
+        PersistentCatalog catalog = state.getPersistentCatalog();
+        for (RelationPrecondition precondition : changes.getPreconditionsList()) {
+            long relationId = precondition.getRelationId();
+            if (catalog.getDefinitionVersion(relationId) != precondition.getDefinitionVersion()
+                    || (precondition.hasKnownDependents()
+                            && !precondition
+                                    .getKnownDependents()
+                                    .getViewIdsList()
+                                    .containsAll(catalog.listDependentViewIds(relationId)))) {
+                return Optional.of(CONCURRENT_SCHEMA_CHANGE);
+            }
+        }
+        for (TableRead read : changes.getReadsList()) {
+            TableState table = state.findTableState(read.getTableId());
+            if (table == null || table.getChangeCount() != read.getChangeCount()) {
+                return Optional.of(table == null ? STALE_READ : describeStaleRead(table.getDefinition()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    static boolean areInputsPresent(TableState table, Rewrite rewrite) {
+        for (Rewrite.Input input : rewrite.getInputsList()) {
+            TableSegment segment = table.getTree().findSegment(input.getFirstRowId());
+            if (segment == null || !SegmentRewriter.describeInput(segment).equals(input)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static ChangeCheck checkWrite(TableStorage storage, TableState table, TableWrite write) {
+        RowIdCounters validated = TableState.decodeCounters(write.getValidated());
+        if ((write.getAddsConstraints() || write.getHasUnlistedAbsentKeys())
+                && !table.listSegmentsAddedSince(validated).isEmpty()) {
+            return REVALIDATE;
+        }
+        if (table.hasPrimaryKey() && mayFilesOverlapNewRows(table, write, validated)) {
+            return REVALIDATE;
+        }
+        if (!write.getDeleteFilesList().stream().allMatch(storage::isDeleteFileLoaded)) {
+            return REVALIDATE;
+        }
+        if (ChangeApplier.applyDeletes(storage, table, write).isEmpty()) {
+            return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
+        }
+        ChangeCheck check = table.hasPrimaryKey() && !write.getInlineRows().isEmpty()
+                ? checkKeys(table, () -> decodeInlineKeys(table, write), validated)
+                : VALID;
+        return check instanceof ChangeCheck.Valid && !write.getAbsentKeys().isEmpty()
+                ? checkKeys(table, () -> decodeAbsentKeys(table, write), validated)
+                : check;
+    }
+
+    private static boolean mayFilesOverlapNewRows(TableState table, TableWrite write, RowIdCounters validated) {
+        Map<TableSegment, KeyLookup> newKeys = new HashMap<>(0);
+        for (SegmentRecord file : write.getFilesList()) {
+            KeyRange range = StoredFile.getKeyRange(file.getFile(), table.getKeyColumns());
+            for (RowIdSpace space : RowIdSpace.COMMITTED) {
+                for (TableSegment segment :
+                        table.getTree().listSegments(validated.getNextId(space), space.endId, range)) {
+                    int firstPosition = segment.findFirstPositionAddedSince(validated);
+                    if (segment.getRows() instanceof StoredFile
+                            || segment.getRowCount() - firstPosition > MAX_COMPARED_KEY_COUNT) {
+                        return true;
+                    }
+                    KeyLookup keys = newKeys.computeIfAbsent(
+                            segment,
+                            _ -> new KeyLookup(
+                                    KeyBatch.encodeKeys(segment.loadLiveRows(table.getKeyColumns(), firstPosition))));
+                    if (keys.findFirstRank(range, 0, keys.getRankCount())
+                            < keys.findEndRank(range, 0, keys.getRankCount())) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    public static KeyBatch decodeInlineKeys(TableState table, TableWrite write) {
+        List<EncodedVector> columns = RowBatchEncoding.splitColumns(write.getInlineRows(), table.getColumnTypes());
+        List<ColumnVector> keyVectors = new ArrayList<>();
+        table.getDefinition()
+                .primaryKey()
+                .forEach(columnIndex -> keyVectors.add(columns.get(columnIndex).decodeVector()));
+        return KeyBatch.encodeKeys(
+                new RowBatch(keyVectors, keyVectors.getFirst().size()));
+    }
+
+    private static KeyBatch decodeAbsentKeys(TableState table, TableWrite write) {
+        return KeyBatch.encodeKeys(
+                RowBatchEncoding.decodeRows(write.getAbsentKeys(), ColumnLists.listColumnTypes(table.getKeyColumns())));
+    }
+
+    private static ChangeCheck checkKeys(TableState table, Supplier<KeyBatch> keys, RowIdCounters validated) {
+        List<TableSegment> addedSegments = table.listSegmentsAddedSince(validated);
+        if (addedSegments.isEmpty()) {
+            return VALID;
+        }
+        KeyLookup lookup = new KeyLookup(keys.get());
+        for (TableSegment segment : addedSegments) {
+            KeyRange range = segment.getRows().getKeyRange();
+            int firstRank = lookup.findFirstRank(range, 0, lookup.getRankCount());
+            int endRank = lookup.findEndRank(range, firstRank, lookup.getRankCount());
+            if (segment.getRows() instanceof MemoryChunk chunk) {
+                int firstNewPosition = segment.findFirstPositionAddedSince(validated);
+                chunk.findKeys(
+                        lookup,
+                        firstRank,
+                        endRank,
+                        position ->
+                                position < firstNewPosition || segment.getMask().isDeleted(position));
+            } else if (firstRank < endRank) {
+                return REVALIDATE;
+            }
+        }
+        return lookup.findFirstFoundKey() >= 0 ? new ChangeCheck.Conflict(CONCURRENT_INSERT) : VALID;
+    }
+}

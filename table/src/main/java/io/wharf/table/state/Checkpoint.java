@@ -1,0 +1,245 @@
+package io.wharf.table.state;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.TableStorage;
+import io.wharf.table.cache.ObjectTransfers;
+import io.wharf.table.encoding.AccessEncoding;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.DefinitionMigration;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.LazyRows;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.CheckpointChunk;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.StateCheckpoint;
+import io.wharf.table.proto.TableCounters;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored {@link DatabaseState}: a root, which the caller stores, and chunk objects that each hold consecutive segments
+ * of one table. A later checkpoint uploads only the chunks that changed.
+ */
+public final class Checkpoint {
+    private final StateCheckpoint root;
+    private final Map<Long, TableChunks> chunksByTableId;
+
+    private Checkpoint(StateCheckpoint root, Map<Long, TableChunks> chunksByTableId) {
+        this.root = root;
+        this.chunksByTableId = chunksByTableId;
+    }
+
+    /** Returns a checkpoint that another process wrote. Its successor encodes every chunk to find the unchanged ones. */
+    public static Checkpoint fromRoot(StateCheckpoint root) {
+        return new Checkpoint(root, Map.of());
+    }
+
+    /** Uploads the chunks of {@code state} that {@code previous} does not have. */
+    public static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous) {
+        ObjectTransfers transfers = state.getUploadScope().storage().getTransfers();
+        Queue<String> uploadedKeys = new ConcurrentLinkedQueue<>();
+        try {
+            return write(state, previous, (key, content) -> {
+                uploadedKeys.add(key);
+                return transfers.uploadBytes(key, content);
+            });
+        } catch (WharfException exception) {
+            if (exception.getSqlState() == SqlState.DISK_FULL) {
+                // The collector would delete them only after a later checkpoint, which needs their space.
+                uploadedKeys.forEach(transfers::deleteObject);
+            }
+            throw exception;
+        }
+    }
+
+    private static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous, TableChunks.Uploader uploader) {
+        Map<ByteString, ObjectReference> objectsByHash = previous == null ? Map.of() : previous.indexChunks();
+        Map<Long, TableChunks> chunksByTableId = new HashMap<>();
+        PersistentCatalog catalog = state.getPersistentCatalog();
+        StateCheckpoint.Builder root = StateCheckpoint.newBuilder()
+                .setFormatVersion(FormatVersions.CHECKPOINT)
+                .setVersion(state.getVersion())
+                .addAllSchemaNames(catalog.getSchemaNames());
+        catalog.getAccessLists()
+                .forEach((key, accessList) -> root.addAccessEntriesBuilder()
+                        .setKey(AccessEncoding.encodeKey(key))
+                        .setAccessList(AccessEncoding.encodeList(accessList)));
+        for (RelationDefinition definition : catalog.getRelations()) {
+            StateCheckpoint.Relation.Builder relation = root.addRelationsBuilder()
+                    .setDefinition(DefinitionEncoding.encodeRelation(definition))
+                    .setDefinitionVersion(catalog.getDefinitionVersion(definition.id()));
+            TableState table = state.findTableState(definition.id());
+            if (table != null) {
+                TableChunks chunks = TableChunks.writeChunks(
+                        state.getUploadScope(),
+                        uploader,
+                        table,
+                        previous == null ? null : previous.chunksByTableId.get(definition.id()),
+                        objectsByHash);
+                chunksByTableId.put(definition.id(), chunks);
+                relation.setCounters(table.encodeCounters());
+                chunks.chunks()
+                        .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
+            }
+        }
+        return new Checkpoint(root.build(), chunksByTableId);
+    }
+
+    /** Passes the key and content of each chunk to the thread-safe {@code chunkSink}, instead of uploading it. */
+    public static Checkpoint exportState(DatabaseState state, BiConsumer<String, ByteString> chunkSink) {
+        return write(state, null, (key, content) -> {
+            chunkSink.accept(key, content);
+            return ObjectTransfers.describeBytes(key, content);
+        });
+    }
+
+    /** Downloads the chunks of {@code root}. An absent chunk is error 72000. */
+    public static DatabaseState readState(TableStorage storage, String databasePrefix, StateCheckpoint root) {
+        return readState(storage, databasePrefix, root, _ -> {});
+    }
+
+    /** The thread-safe {@code sizeListener} gets the resident bytes of each segment, and 0 before each download. It may throw. */
+    public static DatabaseState readState(
+            TableStorage storage, String databasePrefix, StateCheckpoint root, LongConsumer sizeListener) {
+        FormatVersions.checkVersion("checkpoint", root.getFormatVersion(), FormatVersions.CHECKPOINT);
+        DatabaseState state = DatabaseState.createEmpty(storage, databasePrefix).withVersion(root.getVersion());
+        PersistentCatalog catalog = PersistentCatalog.EMPTY;
+        for (String schemaName : root.getSchemaNamesList()) {
+            catalog = catalog.createSchema(schemaName);
+        }
+
+        List<Supplier<TableState>> tableReads = new ArrayList<>();
+        for (StateCheckpoint.Relation relation : root.getRelationsList()) {
+            RelationDefinition definition = DefinitionEncoding.decodeRelation(
+                    DefinitionMigration.migrateRelation(relation.getDefinition(), root.getFormatVersion()));
+            catalog = catalog.addRelation(definition, relation.getDefinitionVersion());
+            if (definition instanceof TableDefinition table) {
+                tableReads.add(() -> readTable(storage, table, relation, sizeListener));
+            }
+        }
+        for (List<Supplier<TableState>> group : Lists.partition(tableReads, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
+            for (TableState table : storage.getIndexReaders().mapInParallel(group, Supplier::get)) {
+                state = state.withTable(table);
+            }
+        }
+        for (StateCheckpoint.AccessEntry entry : root.getAccessEntriesList()) {
+            catalog = catalog.withAccessList(
+                    AccessEncoding.decodeKey(entry.getKey()), AccessEncoding.decodeList(entry.getAccessList()));
+        }
+        return state.withCatalog(catalog);
+    }
+
+    public static List<ObjectReference> listChunks(StateCheckpoint root) {
+        return root.getRelationsList().stream()
+                .flatMap(relation -> relation.getChunksList().stream())
+                .toList();
+    }
+
+    public StateCheckpoint getRoot() {
+        return root;
+    }
+
+    private Map<ByteString, ObjectReference> indexChunks() {
+        Map<ByteString, ObjectReference> objectsByHash = new HashMap<>();
+        for (StateCheckpoint.Relation relation : root.getRelationsList()) {
+            for (int index = 0; index < relation.getChunkHashesCount(); index++) {
+                objectsByHash.put(relation.getChunkHashes(index), relation.getChunks(index));
+            }
+        }
+        return objectsByHash;
+    }
+
+    private static TableState readTable(
+            TableStorage storage,
+            TableDefinition definition,
+            StateCheckpoint.Relation relation,
+            LongConsumer sizeListener) {
+        TableCounters counters = relation.getCounters();
+        TableState table = TableState.createEmpty(definition)
+                .withCounters(TableState.decodeCounters(counters), counters.getChangeCount());
+        List<List<TableSegment>> chunks = storage.getTransferWorkers()
+                .mapInParallel(relation.getChunksList(), object -> downloadChunk(storage, table, object, sizeListener));
+        return table.withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
+                table, chunks.stream().flatMap(List::stream).toList())));
+    }
+
+    private static List<TableSegment> downloadChunk(
+            TableStorage storage, TableState table, ObjectReference object, LongConsumer sizeListener) {
+        sizeListener.accept(0);
+        CheckpointChunk chunk;
+        try {
+            chunk = CheckpointChunk.parseFrom(storage.getTransfers().downloadBytes(object));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED, "checkpoint chunk " + object.getKey() + " cannot be parsed", exception);
+        }
+        FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
+        return chunk.getSegmentsList().stream()
+                .map(stored -> {
+                    TableSegment segment = decodeSegment(storage, table, stored);
+                    sizeListener.accept(segment.getMemoryBytes() + segment.getBitmapBytes());
+                    return segment;
+                })
+                .toList();
+    }
+
+    static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {
+        SegmentRecord.Builder stored = SegmentRecord.newBuilder()
+                .setRowIds(segment.getRows().getRowIds().encodeSet())
+                .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+        switch (segment.getRows()) {
+            case StoredFile file -> stored.setFile(file.getDescriptor());
+            case MemoryChunk rows -> {
+                List<ColumnDefinition> columns =
+                        rows.listCopiedColumns(table.columns(), ColumnLists.listKeyColumns(table));
+                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.decodeColumns(columns)))
+                        .setSealed(rows.isSealed());
+                Set<Integer> columnIds = Set.copyOf(ColumnLists.listColumnIds(columns));
+                table.columns().stream()
+                        .map(ColumnDefinition::id)
+                        .filter(id -> !columnIds.contains(id))
+                        .forEach(stored::addAbsentColumnIds);
+            }
+        }
+        return stored.build();
+    }
+
+    static TableSegment decodeSegment(TableStorage storage, TableState table, SegmentRecord stored) {
+        return new TableSegment(decodeRows(storage, table, stored), TableSegment.decodeMask(stored));
+    }
+
+    private static SegmentRows decodeRows(TableStorage storage, TableState table, SegmentRecord stored) {
+        RowIdSet rowIds = RowIdSet.decodeSet(stored.getRowIds());
+        if (stored.hasFile()) {
+            return new StoredFile(storage, stored.getFile(), rowIds, table.getKeyColumns());
+        }
+        List<ColumnDefinition> columns = table.getDefinition().columns().stream()
+                .filter(column -> !stored.getAbsentColumnIdsList().contains(column.id()))
+                .toList();
+        LazyRows rows = LazyRows.selectRows(
+                RowBatchEncoding.splitColumns(stored.getInlineRows(), ColumnLists.listColumnTypes(columns)),
+                0,
+                RowBatchEncoding.readRowCount(stored.getInlineRows()));
+        MemoryChunk chunk = MemoryChunk.createChunk(null, rowIds.getFirstId(), columns, table.getKeyColumns(), rows);
+        return stored.getSealed() ? chunk.sealChunk() : chunk;
+    }
+}

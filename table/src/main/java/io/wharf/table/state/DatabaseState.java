@@ -1,0 +1,291 @@
+package io.wharf.table.state;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.DataFile;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.cache.NewFiles;
+import io.wharf.table.cache.PrefetchSelection;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.write.UploadScope;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+
+/**
+ * The content of one database. Immutable and thread-safe. Successive states share structure, so applying a commit takes
+ * time in the size of the commit. Any number of successors may be derived from one state.
+ */
+public final class DatabaseState implements DatabaseSnapshot {
+    private static final String DEFAULT_SCHEMA_NAME = "public";
+
+    private final UploadScope scope;
+    private final PersistentCatalog catalog;
+    private final PMap<Long, TableState> tables;
+    private final long tailBytes;
+    private final long bitmapBytes;
+
+    private DatabaseState(
+            UploadScope scope,
+            PersistentCatalog catalog,
+            PMap<Long, TableState> tables,
+            long tailBytes,
+            long bitmapBytes) {
+        this.scope = scope;
+        this.catalog = catalog;
+        this.tables = tables;
+        this.tailBytes = tailBytes;
+        this.bitmapBytes = bitmapBytes;
+    }
+
+    /**
+     * Returns version 0, which has only the schema {@code public}.
+     *
+     * @param databasePrefix begins the key of every object of the database, and ends with a slash
+     */
+    public static DatabaseState createEmpty(TableStorage storage, String databasePrefix) {
+        return new DatabaseState(
+                new UploadScope(storage, databasePrefix, 0),
+                PersistentCatalog.EMPTY.createSchema(DEFAULT_SCHEMA_NAME),
+                HashTreePMap.empty(),
+                0,
+                0);
+    }
+
+    @Override
+    public long getVersion() {
+        return scope.version();
+    }
+
+    @Override
+    public SchemaCatalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public TableSnapshot getTable(long tableId) {
+        return getTableState(tableId);
+    }
+
+    /** Returns the decoded size of all tables' unflushed rows. */
+    public long getTailBytes() {
+        return tailBytes;
+    }
+
+    /** Returns {@link #getTailBytes} plus the size of the deletion masks and row id sets. */
+    public long getResidentBytes() {
+        return tailBytes + bitmapBytes;
+    }
+
+    private long getBitmapBytes(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getTree().getBitmapBytes();
+    }
+
+    /** Returns the size of the unflushed rows on this node, where the columns that nothing reads stay encoded. */
+    public long measureTailHeapBytes() {
+        return tables.values().stream()
+                .flatMap(table -> table.getTail().stream())
+                .mapToLong(segment -> ((MemoryChunk) segment.data()).measureHeapBytes())
+                .sum();
+    }
+
+    public DatabaseState withVersion(long version) {
+        return new DatabaseState(
+                new UploadScope(scope.storage(), scope.databasePrefix(), version),
+                catalog,
+                tables,
+                tailBytes,
+                bitmapBytes);
+    }
+
+    /** Decides, without I/O, whether {@code changes} may be applied. They come from an ancestor of this state. */
+    public ChangeCheck checkChanges(TransactionChanges changes) {
+        return ChangeValidator.checkChanges(this, changes);
+    }
+
+    /**
+     * Applies valid {@code changes}, with the same result on every node, and keeps the version. It reads the delete files
+     * unless {@link #prefetchDeletes} has.
+     */
+    public DatabaseState applyChanges(TransactionChanges changes) {
+        return ChangeApplier.applyChanges(this, changes);
+    }
+
+    /**
+     * Loads the delete files of {@code changes} and merges them with this state's masks ahead of time. Checking and
+     * applying {@code changes} to a descendant then need no I/O, and take time in what changed since this state.
+     *
+     * @return a list that keeps the files loaded until it is cleared or unreachable
+     */
+    @CanIgnoreReturnValue
+    public List<Object> prefetchDeletes(TransactionChanges changes) {
+        List<Object> retentions = new ArrayList<>();
+        for (TableWrite write : changes.getWritesList()) {
+            TableState table = tables.get(write.getTableId());
+            for (ObjectReference object : write.getDeleteFilesList()) {
+                DeleteFile file = getStorage().loadDeleteFile(object);
+                retentions.add(getStorage().retainDeleteFile(object, file));
+                if (table != null) {
+                    table.prepareDeletes(file);
+                }
+            }
+        }
+        return retentions;
+    }
+
+    /** Returns the data files and key indexes that this state refers to. */
+    public List<ObjectReference> listObjects() {
+        return listObjectsChangedFrom(createEmpty(getStorage(), scope.databasePrefix()));
+    }
+
+    /**
+     * Returns the objects of the segments that {@code other} does not have, in time that depends on their number. A
+     * segment whose deletion mask differs counts as another segment.
+     */
+    public List<ObjectReference> listObjectsChangedFrom(DatabaseState other) {
+        List<ObjectReference> objects = new ArrayList<>();
+        tables.forEach((tableId, table) -> {
+            TableState otherTable = other.tables.get(tableId);
+            for (TableSegment segment :
+                    table.getTree().subtractTree(otherTable == null ? SegmentTree.EMPTY : otherTable.getTree())) {
+                if (segment.getRows() instanceof StoredFile file) {
+                    StoredFile.addObjects(file.getDescriptor(), objects);
+                }
+            }
+        });
+        return objects;
+    }
+
+    /** Returns the files that {@code changes} add to the tables that this state has, unless they store other column types. */
+    public List<NewFiles> listNewFiles(TransactionChanges changes) {
+        List<NewFiles> newFiles = new ArrayList<>();
+        for (TableWrite write : changes.getWritesList()) {
+            addNewFiles(write.getTableId(), write.getFilesList(), newFiles);
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            addNewFiles(rewrite.getTableId(), rewrite.getOutputsList(), newFiles);
+        }
+        return newFiles;
+    }
+
+    /** Returns {@link #listNewFiles}, without those of a very large write that this node is unlikely to read. */
+    public List<NewFiles> listFilesToPrefetch(TransactionChanges changes) {
+        return listNewFiles(changes).stream()
+                .map(files -> PrefetchSelection.selectFiles(
+                        getStorage(), getTableState(files.table().id()), files))
+                .toList();
+    }
+
+    private void addNewFiles(long tableId, List<SegmentRecord> records, List<NewFiles> newFiles) {
+        TableState table = tables.get(tableId);
+        if (table != null
+                && !records.isEmpty()
+                && records.stream()
+                        .allMatch(segment -> StoredFile.isReadableAs(segment.getFile(), table.getDefinition()))) {
+            List<DataFile> files = new ArrayList<>();
+            for (SegmentRecord segment : records) {
+                long firstRowId = segment.getRowIds().isEmpty()
+                        ? RowIdSpace.STAGED.firstId
+                        : RowIdSet.decodeSet(segment.getRowIds()).getFirstId();
+                RowIdSet rowIds =
+                        RowIdSet.createRange(firstRowId, segment.getFile().getRowCount());
+                files.add(new StoredFile(getStorage(), segment.getFile(), rowIds, table.getKeyColumns()));
+            }
+            newFiles.add(new NewFiles(table.getDefinition(), files));
+        }
+    }
+
+    public TableStorage getStorage() {
+        return scope.storage();
+    }
+
+    public UploadScope getUploadScope() {
+        return scope;
+    }
+
+    public PersistentCatalog getPersistentCatalog() {
+        return catalog;
+    }
+
+    public @Nullable TableState findTableState(long tableId) {
+        return tables.get(tableId);
+    }
+
+    public TableState getTableState(long tableId) {
+        TableState table = tables.get(tableId);
+        if (table == null) {
+            throw PersistentCatalog.createUndefinedError(tableId);
+        }
+        return table;
+    }
+
+    DatabaseState withCatalog(PersistentCatalog newCatalog) {
+        return new DatabaseState(scope, newCatalog, tables, tailBytes, bitmapBytes);
+    }
+
+    public DatabaseState withTable(TableState table) {
+        long tableId = table.getDefinition().id();
+        return new DatabaseState(
+                scope,
+                catalog,
+                tables.plus(tableId, table),
+                tailBytes - getTailBytes(tableId) + table.getTree().getMemoryBytes(),
+                bitmapBytes - getBitmapBytes(tableId) + table.getTree().getBitmapBytes());
+    }
+
+    /** Applies {@code changes} without looking at rows, or throws the error that PostgreSQL reports for them. */
+    public DatabaseState applySchemaChanges(List<SchemaChange> changes) {
+        DatabaseState state = this;
+        for (SchemaChange change : changes) {
+            state = state.withCatalog(state.catalog.applyChange(change)).applyToTables(change);
+        }
+        if (changes.stream().anyMatch(SchemaChange.DropRelation.class::isInstance)) {
+            state.catalog.checkViewDependencies();
+        }
+        return state;
+    }
+
+    private DatabaseState applyToTables(SchemaChange change) {
+        return switch (change) {
+            case SchemaChange.CreateRelation(TableDefinition definition) ->
+                withTable(TableState.createEmpty(definition));
+            case SchemaChange.AlterRelation(TableDefinition definition) ->
+                withTable(getTableState(definition.id()).alterDefinition(definition));
+            case SchemaChange.TruncateTable(long tableId) ->
+                withTable(getTableState(tableId).withTree(SegmentTree.EMPTY).countChange());
+            case SchemaChange.DropRelation(long relationId) ->
+                new DatabaseState(
+                        scope,
+                        catalog,
+                        tables.minus(relationId),
+                        tailBytes - getTailBytes(relationId),
+                        bitmapBytes - getBitmapBytes(relationId));
+            default -> this;
+        };
+    }
+
+    /** Returns how many row versions inline updates have ever added to one table, or 0 if there is no such table. */
+    public long getUpdatedRowCount(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getCounters().getNextId(RowIdSpace.UPDATED) - RowIdSpace.UPDATED.firstId;
+    }
+
+    /** Returns the decoded size of the unflushed rows of one table, or 0 if there is no such table. */
+    public long getTailBytes(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getTree().getMemoryBytes();
+    }
+}

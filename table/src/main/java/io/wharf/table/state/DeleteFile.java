@@ -1,0 +1,52 @@
+package io.wharf.table.state;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.table.encoding.RowIdSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The ids in a delete file. For each segment it remembers the last mask that it was merged into and the result, so that
+ * merging it into a later version of that mask costs only the pages that changed. A node can thus do the work for
+ * millions of rows before the commit, off the threads that order and apply commits. Thread-safe.
+ */
+public final class DeleteFile {
+    /** {@code merged} is the union of {@code original} and {@code positions}, the deleted rows among {@code rowIds}. */
+    private record Merge(RowIdSet rowIds, PagedMask positions, PagedMask original, PagedMask merged) {}
+
+    private final RowIdSet ids;
+    private final Map<Long, Merge> mergesByFirstRowId = new ConcurrentHashMap<>();
+
+    public DeleteFile(RowIdSet ids) {
+        this.ids = ids;
+    }
+
+    public RowIdSet getIds() {
+        return ids;
+    }
+
+    /** Returns {@code segment} with this file's rows deleted, except for those among {@code restoredIds}. */
+    TableSegment deleteRows(TableSegment segment, RowIdSet restoredIds) {
+        PagedMask.Editor editor = mergeWithMask(segment).createEditor();
+        for (int livePosition : segment.deleteIds(restoredIds).getMask().subtractMask(segment.getMask())) {
+            editor.clearPosition(livePosition);
+        }
+        return segment.withMask(editor.build());
+    }
+
+    /** Returns, and remembers, the union of the segment's mask and this file's rows. */
+    @CanIgnoreReturnValue
+    PagedMask mergeWithMask(TableSegment segment) {
+        RowIdSet rowIds = segment.getRows().getRowIds();
+        Merge previous = mergesByFirstRowId.get(segment.getFirstRowId());
+        if (previous == null || previous.rowIds != rowIds) {
+            PagedMask positions =
+                    segment.withMask(PagedMask.EMPTY).deleteIds(ids).getMask();
+            previous = new Merge(rowIds, positions, PagedMask.EMPTY, positions);
+        }
+        PagedMask merged = segment.getMask().unionIncrementally(previous.positions, previous.original, previous.merged);
+        mergesByFirstRowId.put(
+                segment.getFirstRowId(), new Merge(rowIds, previous.positions, segment.getMask(), merged));
+        return merged;
+    }
+}

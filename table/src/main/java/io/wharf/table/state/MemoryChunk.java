@@ -1,0 +1,239 @@
+package io.wharf.table.state;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TypeWidening;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.SegmentData;
+import io.wharf.table.encoding.LazyRows;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyIndex;
+import io.wharf.table.key.KeyIndexEncoder;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable prefix of an append-only buffer of rows with consecutive ids. Columns stay encoded until they are read. */
+public final class MemoryChunk implements MemoryRows, SegmentRows {
+    // All running nodes seal a chunk after the same commit. The replay of a log does not depend on these limits.
+    private static final int SEALING_ROW_COUNT = 60_000;
+    private static final long SEALING_SIZE_BYTES = 16L << 20;
+
+    /** Leaves room for the commit that seals a chunk. */
+    private static final int FULL_CAPACITY = 65_000;
+
+    private final ChunkBuffer buffer;
+    private final ChunkKeyIndex keyIndex;
+    private final KeyRange keyRange;
+    private final long firstRowId;
+    private final int rowCount;
+    private final RowIdSet rowIds;
+    private final long sizeBytes;
+    private final boolean sealed;
+
+    private MemoryChunk(
+            ChunkBuffer buffer,
+            ChunkKeyIndex keyIndex,
+            KeyRange keyRange,
+            long firstRowId,
+            int rowCount,
+            long sizeBytes,
+            boolean sealed) {
+        this.buffer = buffer;
+        this.keyIndex = keyIndex;
+        this.keyRange = keyRange;
+        this.firstRowId = firstRowId;
+        this.rowCount = rowCount;
+        this.rowIds = RowIdSet.createRange(firstRowId, rowCount);
+        this.sizeBytes = sizeBytes;
+        this.sealed = sealed || rowCount >= SEALING_ROW_COUNT || sizeBytes >= SEALING_SIZE_BYTES;
+    }
+
+    /** Returns a chunk of {@code rows}, which is not empty and has {@code columns}. */
+    static MemoryChunk createChunk(
+            @Nullable MemoryChunk predecessor,
+            long firstRowId,
+            List<ColumnDefinition> columns,
+            List<ColumnDefinition> keyColumns,
+            LazyRows rows) {
+        // After a chunk that filled up, the buffer need not grow in steps.
+        int capacity = predecessor != null && predecessor.rowCount >= SEALING_ROW_COUNT ? FULL_CAPACITY : 0;
+        ChunkBuffer buffer = new ChunkBuffer(columns, capacity, predecessor == null ? null : predecessor.buffer);
+        ChunkKeyIndex keyIndex =
+                new ChunkKeyIndex(keyColumns, capacity, predecessor == null ? null : predecessor.keyIndex);
+        return new MemoryChunk(buffer, keyIndex, KeyRange.EMPTY, firstRowId, 0, 0, false).appendToBuffer(rows);
+    }
+
+    /** Returns this chunk followed by {@code newRows}. If the buffer has grown past this chunk, it is copied. */
+    MemoryChunk appendRows(LazyRows newRows) {
+        synchronized (buffer) {
+            if (buffer.getRowCount() == rowCount) {
+                return appendToBuffer(newRows);
+            }
+        }
+        List<ColumnDefinition> columns = buffer.getDefinitions();
+        return createChunk(
+                        this, firstRowId, columns, keyIndex.getKeyColumns(), LazyRows.wrapRows(decodeColumns(columns)))
+                .appendToBuffer(newRows);
+    }
+
+    private MemoryChunk appendToBuffer(LazyRows newRows) {
+        long newSizeBytes = buffer.appendRows(newRows);
+        KeyRange newRange =
+                keyRange.union(appendKeys(keyIndex, buffer.decodeColumns(newRows, keyIndex.getKeyColumns())));
+        return new MemoryChunk(buffer, keyIndex, newRange, firstRowId, buffer.getRowCount(), newSizeBytes, false);
+    }
+
+    /** Returns the range of the appended keys. */
+    private static KeyRange appendKeys(ChunkKeyIndex index, RowBatch keyValues) {
+        if (keyValues.columns().isEmpty()) {
+            return KeyRange.EMPTY;
+        }
+        KeyBatch keys = KeyBatch.encodeKeys(keyValues);
+        index.appendBatch(keys, keys.size());
+        return keys.computeRange();
+    }
+
+    /** Returns the size of the buffer's columns on this node, decoded or not. */
+    long measureHeapBytes() {
+        return buffer.measureHeapBytes();
+    }
+
+    MemoryChunk sealChunk() {
+        return sealed ? this : new MemoryChunk(buffer, keyIndex, keyRange, firstRowId, rowCount, sizeBytes, true);
+    }
+
+    /** Returns those of {@code columns} that a copy of this chunk needs: the stored ones and {@code keyColumns}. */
+    List<ColumnDefinition> listCopiedColumns(List<ColumnDefinition> columns, List<ColumnDefinition> keyColumns) {
+        return columns.stream()
+                .filter(column -> storesColumn(column) || keyColumns.contains(column))
+                .toList();
+    }
+
+    public RowBatch readPositions(List<ColumnDefinition> columns, int[] positions) {
+        List<ColumnVector> vectors = new ArrayList<>(columns.size());
+        for (ColumnDefinition column : columns) {
+            vectors.add(
+                    storesColumn(column)
+                            ? getColumn(column).gather(positions, positions.length)
+                            : MissingValues.createVector(column, positions.length));
+        }
+        return new RowBatch(vectors, positions.length);
+    }
+
+    public RowBatch selectColumns(List<ColumnDefinition> columns) {
+        return getVectors(columns, true);
+    }
+
+    /** Like {@link #selectColumns}, but is no reason to decode these columns of later rows as they arrive. */
+    RowBatch decodeColumns(List<ColumnDefinition> columns) {
+        return getVectors(columns, false);
+    }
+
+    private RowBatch getVectors(List<ColumnDefinition> columns, boolean recordsRead) {
+        List<ColumnVector> vectors = new ArrayList<>(columns.size());
+        for (ColumnDefinition column : columns) {
+            vectors.add(getVector(column, recordsRead));
+        }
+        return new RowBatch(vectors, rowCount);
+    }
+
+    private ColumnVector getVector(ColumnDefinition definition, boolean recordsRead) {
+        ChunkBuffer.Column column = buffer.findColumn(definition);
+        if (column == null) {
+            return MissingValues.createVector(definition, rowCount);
+        }
+        ColumnVector vector = recordsRead ? column.readView(rowCount) : column.buildView(rowCount);
+        return TypeWidening.widenVector(
+                vector.size() == rowCount ? vector : vector.getPrefix(rowCount), definition.type());
+    }
+
+    @Override
+    public long getFirstRowId() {
+        return firstRowId;
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    @Override
+    public boolean isSealed() {
+        return sealed;
+    }
+
+    @Override
+    public Object getBufferIdentity() {
+        return buffer;
+    }
+
+    @Override
+    public boolean storesColumn(ColumnDefinition column) {
+        return buffer.findColumn(column) != null;
+    }
+
+    @Override
+    public ColumnVector getColumn(ColumnDefinition column) {
+        return getVector(column, true);
+    }
+
+    @Override
+    public SegmentData asSegmentData() {
+        return this;
+    }
+
+    @Override
+    public RowIdSet getRowIds() {
+        return rowIds;
+    }
+
+    @Override
+    public KeyRange getKeyRange() {
+        return keyRange;
+    }
+
+    @Override
+    public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted) {
+        if (fromRank < toRank) {
+            keyIndex.readView(rowCount).getPrefix(rowCount).findKeys(lookup, fromRank, toRank, isDeleted, firstRowId);
+        }
+    }
+
+    @Override
+    public KeyIndex loadKeyIndex() {
+        return new KeyIndex(ByteBuffer.wrap(
+                KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(decodeColumns(keyIndex.getKeyColumns())))));
+    }
+
+    @Override
+    public RowStream readColumns(List<ColumnDefinition> columns) {
+        List<ColumnDefinition> storedColumns =
+                columns.stream().filter(this::storesColumn).toList();
+        return MissingValues.convertStream(RowStream.of(List.of(selectColumns(storedColumns))), storedColumns, columns);
+    }
+
+    @Override
+    public SegmentRows withKeyColumns(List<ColumnDefinition> keyColumns) {
+        ChunkKeyIndex newIndex = new ChunkKeyIndex(keyColumns, 0, null);
+        KeyRange newRange = appendKeys(newIndex, decodeColumns(keyColumns));
+        return new MemoryChunk(buffer, newIndex, newRange, firstRowId, rowCount, sizeBytes, true);
+    }
+
+    @Override
+    public boolean hasSamePositions(SegmentRows other) {
+        return other instanceof MemoryChunk chunk && chunk.getFirstRowId() == getFirstRowId();
+    }
+}

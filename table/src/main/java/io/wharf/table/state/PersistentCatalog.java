@@ -1,0 +1,242 @@
+package io.wharf.table.state;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
+import io.wharf.data.ViewDefinition;
+import io.wharf.table.ColumnLists;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.PSet;
+import org.pcollections.TreePSet;
+
+/** A schema catalog whose versions share structure. */
+public final class PersistentCatalog implements SchemaCatalog {
+    static final PersistentCatalog EMPTY = new PersistentCatalog(
+            TreePSet.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty());
+
+    private record QualifiedName(String schemaName, String relationName) {
+        QualifiedName(RelationDefinition relation) {
+            this(relation.schemaName(), relation.name());
+        }
+    }
+
+    private final PSet<String> schemaNames;
+    private final PMap<QualifiedName, RelationDefinition> relationsByName;
+    private final PMap<Long, RelationDefinition> relationsById;
+
+    /** For each relation, how often it has been altered or truncated. */
+    private final PMap<Long, Long> definitionVersions;
+
+    private final PMap<AccessKey, AccessList> accessLists;
+
+    private PersistentCatalog(
+            PSet<String> schemaNames,
+            PMap<QualifiedName, RelationDefinition> relationsByName,
+            PMap<Long, RelationDefinition> relationsById,
+            PMap<Long, Long> definitionVersions,
+            PMap<AccessKey, AccessList> accessLists) {
+        this.schemaNames = schemaNames;
+        this.relationsByName = relationsByName;
+        this.relationsById = relationsById;
+        this.definitionVersions = definitionVersions;
+        this.accessLists = accessLists;
+    }
+
+    @Override
+    public Set<String> getSchemaNames() {
+        return schemaNames;
+    }
+
+    @Override
+    public Collection<RelationDefinition> getRelations() {
+        return relationsById.values();
+    }
+
+    @Override
+    public Optional<RelationDefinition> findRelation(String schemaName, String relationName) {
+        return Optional.ofNullable(relationsByName.get(new QualifiedName(schemaName, relationName)));
+    }
+
+    @Override
+    public Optional<RelationDefinition> findRelation(long relationId) {
+        return Optional.ofNullable(relationsById.get(relationId));
+    }
+
+    @Override
+    public Map<AccessKey, AccessList> getAccessLists() {
+        return accessLists;
+    }
+
+    /** Returns -1 if the relation does not exist. */
+    public long getDefinitionVersion(long relationId) {
+        return definitionVersions.getOrDefault(relationId, -1L);
+    }
+
+    public List<Long> listDependentViewIds(long relationId) {
+        return relationsById.values().stream()
+                .filter(relation -> relation instanceof ViewDefinition view
+                        && view.dependencyIds().contains(relationId))
+                .map(RelationDefinition::id)
+                .toList();
+    }
+
+    /** Returns the catalog after {@code change}, or throws the error that PostgreSQL reports for it. */
+    PersistentCatalog applyChange(SchemaChange change) {
+        return switch (change) {
+            case SchemaChange.CreateSchema create -> createSchema(create.schemaName());
+            case SchemaChange.DropSchema drop -> dropSchema(drop.schemaName());
+            case SchemaChange.CreateRelation create -> addRelation(create.definition(), 0);
+            case SchemaChange.AlterRelation alter -> replaceRelation(alter.definition());
+            case SchemaChange.DropRelation drop ->
+                removeRelation(drop.relationId()).withAccessList(new AccessKey.Relation(drop.relationId()), null);
+            case SchemaChange.TruncateTable truncate -> replaceRelation(getRelation(truncate.tableId()));
+            case SchemaChange.ReplaceAccessList replace -> replaceAccessList(replace);
+            case SchemaChange.RequireOwner require -> requireOwner(require);
+        };
+    }
+
+    /** Throws if a view depends on a relation that does not exist. One statement may drop both in any order. */
+    void checkViewDependencies() {
+        for (RelationDefinition relation : relationsById.values()) {
+            if (relation instanceof ViewDefinition view
+                    && !relationsById.keySet().containsAll(view.dependencyIds())) {
+                throw new WharfException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop a relation because view \"%s\" depends on it".formatted(view.name()));
+            }
+        }
+    }
+
+    PersistentCatalog addRelation(RelationDefinition relation, long definitionVersion) {
+        checkSchemaExists(relation.schemaName());
+        if (relation instanceof TableDefinition table) {
+            ColumnLists.listKeyColumns(table).forEach(column -> checkKeyType(column.type()));
+        }
+        QualifiedName name = new QualifiedName(relation);
+        if (relationsByName.containsKey(name) || relationsById.containsKey(relation.id())) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
+        }
+        return new PersistentCatalog(
+                schemaNames,
+                relationsByName.plus(name, relation),
+                relationsById.plus(relation.id(), relation),
+                definitionVersions.plus(relation.id(), definitionVersion),
+                accessLists);
+    }
+
+    PersistentCatalog createSchema(String schemaName) {
+        if (schemaNames.contains(schemaName)) {
+            throw new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(schemaName));
+        }
+        return new PersistentCatalog(
+                schemaNames.plus(schemaName), relationsByName, relationsById, definitionVersions, accessLists);
+    }
+
+    /** Removes the entry if {@code accessList} is null. */
+    PersistentCatalog withAccessList(AccessKey key, @Nullable AccessList accessList) {
+        return new PersistentCatalog(
+                schemaNames,
+                relationsByName,
+                relationsById,
+                definitionVersions,
+                accessList == null ? accessLists.minus(key) : accessLists.plus(key, accessList));
+    }
+
+    private PersistentCatalog replaceAccessList(SchemaChange.ReplaceAccessList change) {
+        boolean objectExists = switch (change.key()) {
+            case AccessKey.Schema schema -> schemaNames.contains(schema.schemaName());
+            case AccessKey.Relation relation -> relationsById.containsKey(relation.relationId());
+            case AccessKey.DefaultPrivileges defaults ->
+                defaults.schemaName() == null || schemaNames.contains(defaults.schemaName());
+            case AccessKey.PolicyDecision _ -> true;
+        };
+        if (!objectExists || !Objects.equals(accessLists.get(change.key()), change.expected())) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner or grants have changed");
+        }
+        return withAccessList(change.key(), change.replacement());
+    }
+
+    private PersistentCatalog requireOwner(SchemaChange.RequireOwner requirement) {
+        AccessList accessList = accessLists.get(requirement.key());
+        if (accessList != null && !Objects.equals(accessList.owner(), requirement.owner())) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner has changed");
+        }
+        return this;
+    }
+
+    private PersistentCatalog dropSchema(String schemaName) {
+        checkSchemaExists(schemaName);
+        if (relationsById.values().stream()
+                .anyMatch(relation -> relation.schemaName().equals(schemaName))) {
+            throw new WharfException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "cannot drop schema %s because other objects depend on it".formatted(schemaName));
+        }
+        List<AccessKey> defaultKeys = accessLists.keySet().stream()
+                .filter(key ->
+                        key instanceof AccessKey.DefaultPrivileges defaults && schemaName.equals(defaults.schemaName()))
+                .toList();
+        return new PersistentCatalog(
+                schemaNames.minus(schemaName),
+                relationsByName,
+                relationsById,
+                definitionVersions,
+                accessLists.minus(new AccessKey.Schema(schemaName)).minusAll(defaultKeys));
+    }
+
+    private PersistentCatalog replaceRelation(RelationDefinition relation) {
+        return removeRelation(relation.id()).addRelation(relation, getDefinitionVersion(relation.id()) + 1);
+    }
+
+    private PersistentCatalog removeRelation(long relationId) {
+        return new PersistentCatalog(
+                schemaNames,
+                relationsByName.minus(new QualifiedName(getRelation(relationId))),
+                relationsById.minus(relationId),
+                definitionVersions.minus(relationId),
+                accessLists);
+    }
+
+    private RelationDefinition getRelation(long relationId) {
+        RelationDefinition relation = relationsById.get(relationId);
+        if (relation == null) {
+            throw createUndefinedError(relationId);
+        }
+        return relation;
+    }
+
+    static WharfException createUndefinedError(long relationId) {
+        return new WharfException(SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
+    }
+
+    /** Equal jsonb values can have different texts, and json has no equality. */
+    private static void checkKeyType(SqlType type) {
+        TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
+        if (kind == TypeKind.JSON || kind == TypeKind.JSONB) {
+            throw WharfException.createUnsupported("a primary key column of type " + type);
+        }
+    }
+
+    private void checkSchemaExists(String schemaName) {
+        if (!schemaNames.contains(schemaName)) {
+            throw new WharfException(
+                    SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(schemaName));
+        }
+    }
+}

@@ -1,0 +1,384 @@
+package io.wharf.table.state;
+
+import io.wharf.table.Segment;
+import io.wharf.table.StatisticsSource;
+import io.wharf.table.index.SegmentKeySearch;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A persistent treap of a table's segments, ordered by first row id. A node's priority is a hash of that id, so the shape
+ * depends only on the content, and two versions share every subtree in which nothing changed. Each node summarizes the
+ * key range and the column bounds of its subtree, which lets a lookup or a query skip whole subtrees.
+ */
+public final class SegmentTree {
+    public static final SegmentTree EMPTY = new SegmentTree(null);
+
+    private final @Nullable Node root;
+
+    private SegmentTree(@Nullable Node root) {
+        this.root = root;
+    }
+
+    /** Builds the tree of {@code segments}, which are in order. */
+    public static SegmentTree createTree(List<TableSegment> segments) {
+        long[] priorities = segments.stream()
+                .mapToLong(segment -> computePriority(segment.getFirstRowId()))
+                .toArray();
+        return new SegmentTree(createNode(segments, priorities, 0, segments.size()));
+    }
+
+    long getRowCount() {
+        return getRowCount(root);
+    }
+
+    public int size() {
+        return getSize(root);
+    }
+
+    /** Returns the size of the segments that are in memory. */
+    long getMemoryBytes() {
+        return getMemoryBytes(root);
+    }
+
+    long getBitmapBytes() {
+        return getBitmapBytes(root);
+    }
+
+    private static long getBitmapBytes(@Nullable Node node) {
+        return node == null ? 0 : node.bitmapBytes;
+    }
+
+    public TableSegment getSegmentAt(int index) {
+        Node node = Objects.requireNonNull(root);
+        int remainingIndex = Objects.checkIndex(index, size());
+        while (remainingIndex != getSize(node.left)) {
+            boolean goesLeft = remainingIndex < getSize(node.left);
+            remainingIndex -= goesLeft ? 0 : getSize(node.left) + 1;
+            node = Objects.requireNonNull(goesLeft ? node.left : node.right);
+        }
+        return node.segment;
+    }
+
+    /** Returns the number of segments whose first row id is below {@code rowId}. */
+    int countSegmentsBefore(long rowId) {
+        int count = 0;
+        for (Node node = root; node != null; node = node.firstRowId < rowId ? node.right : node.left) {
+            count += node.firstRowId < rowId ? getSize(node.left) + 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns, in order, the segments below {@code endRowId} that are in memory. */
+    List<TableSegment> listMemorySegments(long endRowId) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, 0, endRowId, node -> node.memoryBytes > 0, segments);
+        segments.removeIf(segment -> !(segment.getRows() instanceof MemoryChunk));
+        return segments;
+    }
+
+    /** Returns the last segment whose first row id is at most {@code rowId}. */
+    @Nullable
+    TableSegment findFloor(long rowId) {
+        TableSegment floor = null;
+        for (Node node = root; node != null; node = node.firstRowId <= rowId ? node.right : node.left) {
+            floor = node.firstRowId <= rowId ? node.segment : floor;
+        }
+        return floor;
+    }
+
+    /** Returns the first segment whose end row id is above {@code rowId}. */
+    @Nullable
+    TableSegment findFirstEndingAfter(long rowId) {
+        TableSegment first = null;
+        Node node = root;
+        while (node != null) {
+            boolean endsAfter = node.firstRowId > rowId || node.segment.getEndRowId() > rowId;
+            first = endsAfter ? node.segment : first;
+            node = endsAfter ? node.left : node.right;
+        }
+        return first;
+    }
+
+    public @Nullable TableSegment findSegment(long firstRowId) {
+        Node node = findNode(firstRowId);
+        return node == null ? null : node.segment;
+    }
+
+    /** Adds {@code segment}, or replaces the one with the same first row id. */
+    public SegmentTree putSegment(TableSegment segment) {
+        return new SegmentTree(insertSegment(root, segment));
+    }
+
+    /** Replaces the segments that have the first row ids of {@code segments}, which are in order and hold the same values. */
+    public SegmentTree replaceSegments(List<TableSegment> segments) {
+        return new SegmentTree(replaceSegments(root, segments, 0, segments.size()));
+    }
+
+    public SegmentTree removeSegment(TableSegment segment) {
+        return new SegmentTree(removeNode(root, segment.getFirstRowId()));
+    }
+
+    public List<TableSegment> listSegments() {
+        return listSegments(0, Long.MAX_VALUE);
+    }
+
+    /** Returns, in order, the segments whose ids overlap {@code [fromRowId, toRowId)}. */
+    public List<TableSegment> listSegments(long fromRowId, long toRowId) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, fromRowId, toRowId, _ -> true, segments);
+        return segments;
+    }
+
+    /** Returns, in order, the segments whose ids overlap {@code [fromRowId, toRowId)} and keys overlap {@code range}. */
+    public List<TableSegment> listSegments(long fromRowId, long toRowId, KeyRange range) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, fromRowId, toRowId, node -> node.keyRange.overlaps(range), segments);
+        segments.removeIf(segment -> !segment.getRows().getKeyRange().overlaps(range));
+        return segments;
+    }
+
+    /** Returns, in order, the segments that {@code other} does not have, in time that depends on their number. */
+    public List<TableSegment> subtractTree(SegmentTree other) {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, 0, Long.MAX_VALUE, node -> other.findNode(node.firstRowId) != node, segments);
+        segments.removeIf(segment -> other.findSegment(segment.getFirstRowId()) == segment);
+        return segments;
+    }
+
+    /** Returns the segments that only one of the two trees has. */
+    List<TableSegment> listDifferences(SegmentTree other) {
+        List<TableSegment> segments = subtractTree(other);
+        segments.addAll(other.subtractTree(this));
+        return segments;
+    }
+
+    /** Implements {@link TableSnapshot#selectSegments}. */
+    List<Segment> selectSegments(Predicate<StatisticsSource> mayMatch) {
+        List<Segment> segments = new ArrayList<>();
+        SubtreeStatistics.selectSegments(root, mayMatch, segments);
+        return segments;
+    }
+
+    /** Iterates over the segments in order without copying them. */
+    Iterator<Segment> iterateSegments() {
+        ArrayDeque<Node> ancestors = new ArrayDeque<>();
+        pushLeftSpine(root, ancestors);
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return !ancestors.isEmpty();
+            }
+
+            @Override
+            public Segment next() {
+                Node node = ancestors.pop();
+                pushLeftSpine(node.right, ancestors);
+                return node.segment.asSegment();
+            }
+        };
+    }
+
+    /** Searches, newest first, the segments whose first row id is in {@code [fromRowId, toRowId)}. */
+    public void findKeys(KeyLookup lookup, long fromRowId, long toRowId) {
+        SegmentKeySearch search = new SegmentKeySearch(lookup);
+        findKeys(root, search, 0, lookup.getRankCount(), fromRowId, toRowId);
+        search.finishSearch();
+    }
+
+    private static void findKeys(
+            @Nullable Node node, SegmentKeySearch search, int fromRank, int toRank, long fromRowId, long toRowId) {
+        if (node == null) {
+            return;
+        }
+        KeyLookup lookup = search.getLookup();
+        int firstRank = lookup.findFirstRank(node.keyRange, fromRank, toRank);
+        int endRank = lookup.findEndRank(node.keyRange, firstRank, toRank);
+        if (!lookup.hasPendingKey(firstRank, endRank)) {
+            return;
+        }
+        if (node.firstRowId < toRowId) {
+            findKeys(node.right, search, firstRank, endRank, fromRowId, toRowId);
+            if (node.firstRowId >= fromRowId) {
+                search.searchSegment(node.segment, firstRank, endRank);
+            }
+        }
+        if (node.firstRowId > fromRowId) {
+            findKeys(node.left, search, firstRank, endRank, fromRowId, toRowId);
+        }
+    }
+
+    private @Nullable Node findNode(long firstRowId) {
+        Node node = root;
+        while (node != null && node.firstRowId != firstRowId) {
+            node = firstRowId < node.firstRowId ? node.left : node.right;
+        }
+        return node;
+    }
+
+    private static void collectSegments(
+            @Nullable Node node,
+            long fromRowId,
+            long toRowId,
+            Predicate<Node> entersSubtree,
+            List<TableSegment> output) {
+        if (node == null || !entersSubtree.test(node)) {
+            return;
+        }
+        if (node.firstRowId > fromRowId) {
+            collectSegments(node.left, fromRowId, toRowId, entersSubtree, output);
+        }
+        if (node.firstRowId < toRowId) {
+            if (node.segment.getEndRowId() > fromRowId) {
+                output.add(node.segment);
+            }
+            collectSegments(node.right, fromRowId, toRowId, entersSubtree, output);
+        }
+    }
+
+    private static void pushLeftSpine(@Nullable Node subtree, ArrayDeque<Node> ancestors) {
+        for (Node node = subtree; node != null; node = node.left) {
+            ancestors.push(node);
+        }
+    }
+
+    private static @Nullable Node createNode(
+            List<TableSegment> segments, long[] priorities, int fromIndex, int toIndex) {
+        if (fromIndex == toIndex) {
+            return null;
+        }
+        int rootIndex = fromIndex;
+        for (int index = fromIndex + 1; index < toIndex; index++) {
+            rootIndex = priorities[index] > priorities[rootIndex] ? index : rootIndex;
+        }
+        return new Node(
+                segments.get(rootIndex),
+                createNode(segments, priorities, fromIndex, rootIndex),
+                createNode(segments, priorities, rootIndex + 1, toIndex));
+    }
+
+    private static long computePriority(long firstRowId) {
+        return HashCommon.murmurHash3(firstRowId);
+    }
+
+    private static Node insertSegment(@Nullable Node node, TableSegment segment) {
+        if (node == null) {
+            return new Node(segment, null, null);
+        }
+        if (segment.getFirstRowId() == node.firstRowId) {
+            return new Node(segment, node.left, node.right);
+        }
+        if (segment.getFirstRowId() < node.firstRowId) {
+            Node left = insertSegment(node.left, segment);
+            return left.outranks(node)
+                    ? new Node(left.segment, left.left, new Node(node.segment, left.right, node.right))
+                    : new Node(node.segment, left, node.right);
+        }
+        Node right = insertSegment(node.right, segment);
+        return right.outranks(node)
+                ? new Node(right.segment, new Node(node.segment, node.left, right.left), right.right)
+                : new Node(node.segment, node.left, right);
+    }
+
+    private static @Nullable Node replaceSegments(
+            @Nullable Node node, List<TableSegment> segments, int fromIndex, int toIndex) {
+        if (node == null || fromIndex == toIndex) {
+            return node;
+        }
+        int splitIndex = fromIndex;
+        while (splitIndex < toIndex && segments.get(splitIndex).getFirstRowId() < node.firstRowId) {
+            splitIndex++;
+        }
+        boolean replaced = splitIndex < toIndex && segments.get(splitIndex).getFirstRowId() == node.firstRowId;
+        return new Node(
+                replaced ? segments.get(splitIndex) : node.segment,
+                replaceSegments(node.left, segments, fromIndex, splitIndex),
+                replaceSegments(node.right, segments, replaced ? splitIndex + 1 : splitIndex, toIndex),
+                node.statistics);
+    }
+
+    private static @Nullable Node removeNode(@Nullable Node node, long firstRowId) {
+        if (node == null) {
+            return null;
+        }
+        if (firstRowId == node.firstRowId) {
+            return joinSubtrees(node.left, node.right);
+        }
+        return firstRowId < node.firstRowId
+                ? new Node(node.segment, removeNode(node.left, firstRowId), node.right)
+                : new Node(node.segment, node.left, removeNode(node.right, firstRowId));
+    }
+
+    private static @Nullable Node joinSubtrees(@Nullable Node left, @Nullable Node right) {
+        if (left == null || right == null) {
+            return left == null ? right : left;
+        }
+        return left.outranks(right)
+                ? new Node(left.segment, left.left, joinSubtrees(left.right, right))
+                : new Node(right.segment, joinSubtrees(left, right.left), right.right);
+    }
+
+    private static int getSize(@Nullable Node node) {
+        return node == null ? 0 : node.size;
+    }
+
+    private static long getMemoryBytes(@Nullable Node node) {
+        return node == null ? 0 : node.memoryBytes;
+    }
+
+    private static long getRowCount(@Nullable Node node) {
+        return node == null ? 0 : node.rowCount;
+    }
+
+    static final class Node {
+        final TableSegment segment;
+        final long firstRowId;
+        final @Nullable Node left;
+        final @Nullable Node right;
+        final int size;
+        final long memoryBytes;
+        final long bitmapBytes;
+        final long rowCount;
+        final KeyRange keyRange;
+        /** Null if the subtree is small or has rows in memory. */
+        final @Nullable SubtreeStatistics statistics;
+
+        Node(TableSegment segment, @Nullable Node left, @Nullable Node right) {
+            this(segment, left, right, null);
+        }
+
+        /** @param knownStatistics those of a subtree with the same values, or null */
+        Node(
+                TableSegment segment,
+                @Nullable Node left,
+                @Nullable Node right,
+                @Nullable SubtreeStatistics knownStatistics) {
+            this.segment = segment;
+            this.firstRowId = segment.getFirstRowId();
+            this.left = left;
+            this.right = right;
+            size = getSize(left) + 1 + getSize(right);
+            memoryBytes = getMemoryBytes(left) + segment.getMemoryBytes() + getMemoryBytes(right);
+            bitmapBytes = getBitmapBytes(left) + segment.getBitmapBytes() + getBitmapBytes(right);
+            rowCount = getRowCount(left) + segment.getRowCount() + getRowCount(right);
+            statistics = knownStatistics == null && size >= SubtreeStatistics.MIN_FILE_COUNT && memoryBytes == 0
+                    ? new SubtreeStatistics()
+                    : knownStatistics;
+            KeyRange range = segment.getRows().getKeyRange();
+            range = left == null ? range : range.union(left.keyRange);
+            keyRange = right == null ? range : range.union(right.keyRange);
+        }
+
+        boolean outranks(Node other) {
+            return computePriority(firstRowId) > computePriority(other.firstRowId);
+        }
+    }
+}

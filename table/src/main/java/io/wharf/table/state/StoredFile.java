@@ -1,0 +1,305 @@
+package io.wharf.table.state;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeWidening;
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.ColumnStatistics;
+import io.wharf.table.DataFile;
+import io.wharf.table.SegmentData;
+import io.wharf.table.TableStorage;
+import io.wharf.table.cache.DownloadPolicy;
+import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.cache.ObjectTrailer;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.RemoteKeyIndex;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyIndex;
+import io.wharf.table.key.KeyIndexEncoder;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.key.KeyRange;
+import io.wharf.table.key.ProbeKeys;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.KeyIndexDescriptor;
+import io.wharf.table.proto.ObjectReference;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A data file with its row ids, as part of a table that has the given key columns. */
+public final class StoredFile implements DataFile, SegmentRows {
+    public static final int MIN_LARGE_VALUE_BYTES = 128;
+
+    private final TableStorage storage;
+    private final DataFileDescriptor descriptor;
+    private final RowIdSet rowIds;
+    private final List<ColumnDefinition> keyColumns;
+
+    private final KeyRange keyRange;
+    private volatile @Nullable Map<Integer, ColumnStatistics> statistics;
+    private volatile LocalObjectCache.@Nullable Entry keyIndexEntry;
+    private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
+
+    public StoredFile(
+            TableStorage storage, DataFileDescriptor descriptor, RowIdSet rowIds, List<ColumnDefinition> keyColumns) {
+        this.storage = storage;
+        this.descriptor = descriptor;
+        this.rowIds = rowIds;
+        this.keyColumns = keyColumns;
+        keyRange = getKeyRange(descriptor, keyColumns);
+    }
+
+    static KeyRange getKeyRange(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
+        if (!hasStoredKeyIndex(descriptor, keyColumns)) {
+            return keyColumns.isEmpty() ? KeyRange.EMPTY : KeyRange.FULL;
+        }
+        KeyIndexDescriptor index = descriptor.getKeyIndex();
+        return new KeyRange(index.getLowerHigh(), index.getLowerLow(), index.getUpperHigh(), index.getUpperLow());
+    }
+
+    /**
+     * Returns false if the primary key was added, or widened to another encoding, after the file was written. Each node then
+     * builds the index itself.
+     */
+    private static boolean hasStoredKeyIndex(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
+        return descriptor.hasKeyIndex()
+                && descriptor.getKeyIndex().getColumnIdsList().equals(ColumnLists.listColumnIds(keyColumns))
+                && keyColumns.stream().noneMatch(column -> isWidenedFromLong(descriptor, column));
+    }
+
+    private static boolean isWidenedFromLong(DataFileDescriptor descriptor, ColumnDefinition column) {
+        return column.type().getVectorKind() == VectorKind.OBJECT
+                && FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == column.id())
+                        .values()
+                        .stream()
+                        .anyMatch(statistics -> statistics.storedType().getVectorKind() == VectorKind.LONG);
+    }
+
+    /** Returns false if the file was written after a change of a column's type that {@code table} lacks. */
+    static boolean isReadableAs(DataFileDescriptor descriptor, TableDefinition table) {
+        Map<Integer, ColumnStatistics> statisticsById =
+                FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
+        return table.columns().stream().allMatch(column -> {
+            ColumnStatistics statistics = statisticsById.get(column.id());
+            return statistics == null || TypeWidening.isWidening(statistics.storedType(), column.type());
+        });
+    }
+
+    public static void addObjects(DataFileDescriptor descriptor, List<ObjectReference> objects) {
+        objects.add(descriptor.getObject());
+        if (descriptor.hasKeyIndex()) {
+            objects.add(descriptor.getKeyIndex().getObject());
+        }
+    }
+
+    public DataFileDescriptor getDescriptor() {
+        return descriptor;
+    }
+
+    public TableStorage getStorage() {
+        return storage;
+    }
+
+    /** Returns the key index if using it needs no download. */
+    public @Nullable KeyIndex findMappedKeyIndex() {
+        LocalObjectCache.Entry entry = keyIndexEntry;
+        KeyIndex index = entry == null ? null : entry.findMappedIndex();
+        if (index != null) {
+            return index;
+        }
+        // Another instance of this file, such as the announced one, may have mapped the index.
+        entry = storage.getObjectCache().findEntry(getKeyIndexCacheKey());
+        keyIndexEntry = entry;
+        return entry == null ? null : entry.findMappedIndex();
+    }
+
+    /** Returns whether this node has the file or its key index. */
+    public boolean isCached() {
+        return storage.getObjectCache().findEntry(getObjectKey()) != null
+                || storage.getObjectCache().findEntry(getKeyIndexCacheKey()) != null;
+    }
+
+    /** Tables that share the file may give a column that it lacks different types and values. */
+    private String getKeyIndexCacheKey() {
+        return hasStoredKeyIndex(descriptor, keyColumns)
+                ? descriptor.getKeyIndex().getObject().getKey()
+                : getObjectKey()
+                        + keyColumns.stream()
+                                .map(column -> column.id() + " " + column.type() + " " + column.missingValueText())
+                                .toList();
+    }
+
+    /** Returns whether the keys are integers that fill half of their range, which then excludes absent keys well enough. */
+    public boolean hasDenseKeys() {
+
+        return keyRange.lowerLow() == 0
+                && keyRange.upperLow() == 0
+                && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * getRowCount()) < 0;
+    }
+
+    public boolean hasKeyColumns() {
+        return !keyColumns.isEmpty();
+    }
+
+    @Override
+    public long getFirstRowId() {
+        return rowIds.getFirstId();
+    }
+
+    @Override
+    public int getRowCount() {
+        return rowIds.size();
+    }
+
+    @Override
+    public String getObjectKey() {
+        return descriptor.getObject().getKey();
+    }
+
+    @Override
+    public int getLayoutVersion() {
+        return descriptor.getLayoutVersion();
+    }
+
+    @Override
+    public boolean isPaged() {
+        return descriptor.getPaged();
+    }
+
+    @Override
+    public boolean isFull() {
+        return descriptor.getFull();
+    }
+
+    @Override
+    public int estimateLargeValueBytes(int columnId) {
+        // A large file without a trailer is older than the record of value sizes.
+        long rowBytes = ObjectTrailer.hasTrailer(descriptor.getObject()) ? 0 : getSizeBytes() / getRowCount();
+        return descriptor.getLargeValueBytesOrDefault(
+                columnId, rowBytes < 2 * MIN_LARGE_VALUE_BYTES ? 0 : (int) rowBytes);
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return descriptor.getObject().getSizeBytes();
+    }
+
+    @Override
+    public @Nullable ColumnStatistics findStatistics(int columnId) {
+        Map<Integer, ColumnStatistics> decoded = statistics;
+        if (decoded == null) {
+            decoded = FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
+            statistics = decoded;
+        }
+        return decoded.get(columnId);
+    }
+
+    /** Like {@link #findStatistics}, but keeps nothing in the heap. */
+    @Nullable
+    ColumnStatistics readStatistics(int columnId) {
+        return statistics != null
+                ? findStatistics(columnId)
+                : FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == columnId)
+                        .get(columnId);
+    }
+
+    @Override
+    public SegmentData asSegmentData() {
+        return this;
+    }
+
+    @Override
+    public RowIdSet getRowIds() {
+        return rowIds;
+    }
+
+    @Override
+    public KeyRange getKeyRange() {
+        return keyRange;
+    }
+
+    @Override
+    public void findKeys(KeyLookup lookup, int fromRank, int toRank, IntPredicate isDeleted) {
+        loadKeyIndex().findKeys(lookup, fromRank, toRank, isDeleted, getFirstRowId());
+    }
+
+    @Override
+    public KeyIndex loadKeyIndex() {
+        KeyIndex index = findMappedKeyIndex();
+        if (index != null) {
+            return index;
+        }
+        return storage.getObjectCache()
+                .mapIndex(() -> hasStoredKeyIndex(descriptor, keyColumns)
+                        ? storage.openObject(descriptor.getKeyIndex().getObject())
+                        : openLocalKeyIndex());
+    }
+
+    /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
+    public Optional<KeyIndex> loadKeyIndex(ProbeKeys keys, IntPredicate isDeleted) {
+        return readsKeyIndexByRange() ? getRemoteKeyIndex().loadEntries(keys, isDeleted) : Optional.of(loadKeyIndex());
+    }
+
+    /** Returns whether a cached Bloom filter shows that the file has none of {@code keys}. */
+    public boolean excludesKeys(ProbeKeys keys) {
+        RemoteKeyIndex index = remoteKeyIndex;
+        return index != null && index.excludesKeys(keys);
+    }
+
+    /** Loads the key index if it fits beside those in use, and otherwise its Bloom filter if that does. Returns whether either did. */
+    public boolean warmKeyIndex() {
+        long sizeBytes = descriptor.getKeyIndex().getObject().getSizeBytes();
+        if (storage.getDownloadPolicy()
+                .admitDownload(DownloadPolicy.ObjectKind.KEY_INDEX, getKeyIndexCacheKey(), sizeBytes, sizeBytes)) {
+            var _ = loadKeyIndex();
+            return true;
+        }
+        return readsKeyIndexByRange() && getRemoteKeyIndex().tryLoadFilter() != null;
+    }
+
+    private boolean readsKeyIndexByRange() {
+        return storage.getTransfers().allowsRangeReads(descriptor.getKeyIndex().getObject())
+                && hasStoredKeyIndex(descriptor, keyColumns)
+                && !storage.getObjectCache().isLoaded(getKeyIndexCacheKey());
+    }
+
+    private RemoteKeyIndex getRemoteKeyIndex() {
+        RemoteKeyIndex index = remoteKeyIndex;
+        if (index == null) {
+            index = new RemoteKeyIndex(this);
+            remoteKeyIndex = index;
+        }
+        return index;
+    }
+
+    private LocalObjectCache.Pin openLocalKeyIndex() {
+        String cacheKey = getKeyIndexCacheKey();
+        return storage.getObjectCache().openObject(cacheKey, LocalObjectCache.createLoader(cacheKey, () -> {
+            RowBatch keys = RowBatch.concatenate(
+                    ColumnLists.listColumnTypes(keyColumns),
+                    readColumns(keyColumns).readAllBatches());
+            return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
+        }));
+    }
+
+    @Override
+    public RowStream readColumns(List<ColumnDefinition> columns) {
+        return storage.getFileCache().readColumns(this, columns);
+    }
+
+    @Override
+    public SegmentRows withKeyColumns(List<ColumnDefinition> newKeyColumns) {
+        return new StoredFile(storage, descriptor, rowIds, newKeyColumns);
+    }
+
+    @Override
+    public boolean hasSamePositions(SegmentRows other) {
+        return other instanceof StoredFile file && file.getObjectKey().equals(getObjectKey());
+    }
+}

@@ -1,0 +1,111 @@
+package io.wharf.table.state;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.proto.CheckpointChunk;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.write.UploadScope;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The chunk objects that hold {@code table} in a {@link Checkpoint}, ordered by first row id. */
+record TableChunks(TableState table, List<Chunk> chunks) {
+    private static final int AVERAGE_FILES_PER_CHUNK = 128;
+
+    interface Uploader {
+        ObjectReference uploadChunk(String key, ByteString content);
+    }
+
+    /** {@code hash} is empty for a chunk of in-memory rows. */
+    record Chunk(long firstRowId, ObjectReference object, ByteString hash) {}
+
+    /**
+     * Encodes the chunks that differ from {@code previous}, and uploads those that {@code objectsByHash} does not have. It
+     * does not visit the segments of the other chunks.
+     */
+    static TableChunks writeChunks(
+            UploadScope scope,
+            Uploader uploader,
+            TableState table,
+            @Nullable TableChunks previous,
+            Map<ByteString, ObjectReference> objectsByHash) {
+        List<Chunk> oldChunks =
+                previous != null && previous.table.getDefinition().equals(table.getDefinition())
+                        ? previous.chunks
+                        : List.of();
+        List<Chunk> chunks = new ArrayList<>();
+        List<List<TableSegment>> contents = new ArrayList<>();
+        if (previous == null || oldChunks.isEmpty()) {
+            splitIntoChunks(table.getTree().listSegments(), contents);
+        } else {
+            BitSet changed = previous.findChangedChunks(table);
+            int end = 0;
+            for (int start = changed.nextSetBit(0); start >= 0; start = changed.nextSetBit(end)) {
+                chunks.addAll(oldChunks.subList(end, start));
+                end = changed.nextClearBit(start);
+                long fromRowId = start == 0 ? 0 : oldChunks.get(start).firstRowId;
+                long toRowId = end == oldChunks.size() ? Long.MAX_VALUE : oldChunks.get(end).firstRowId;
+                splitIntoChunks(table.getTree().listSegments(fromRowId, toRowId), contents);
+            }
+            chunks.addAll(oldChunks.subList(end, oldChunks.size()));
+        }
+        chunks.addAll(scope.storage()
+                .getTransferWorkers()
+                .mapInParallel(contents, segments -> writeChunk(scope, uploader, table, segments, objectsByHash)));
+        chunks.sort(Comparator.comparingLong(Chunk::firstRowId));
+        return new TableChunks(table, chunks);
+    }
+
+    /** A chunk of files also counts if the next one changed, because the boundary between them may have gone. */
+    private BitSet findChangedChunks(TableState newTable) {
+        long[] firstRowIds = chunks.stream().mapToLong(Chunk::firstRowId).toArray();
+        BitSet changed = new BitSet();
+        for (TableSegment segment : table.getTree().listDifferences(newTable.getTree())) {
+            int searchResult = Arrays.binarySearch(firstRowIds, segment.getFirstRowId());
+            int index = searchResult >= 0 ? searchResult : Math.max(0, -searchResult - 2);
+            changed.set(index > 0 && !chunks.get(index - 1).hash.isEmpty() ? index - 1 : index, index + 1);
+        }
+        return changed;
+    }
+
+    /** Boundaries depend only on the segments. A tail chunk is large and short-lived, so it gets a chunk of its own. */
+    private static void splitIntoChunks(List<TableSegment> segments, List<List<TableSegment>> output) {
+        for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
+            if (index == segments.size()
+                    || segments.get(index - 1).getRows() instanceof MemoryChunk
+                    || segments.get(index).getRows() instanceof MemoryChunk
+                    || HashCommon.mix(segments.get(index).getFirstRowId()) % AVERAGE_FILES_PER_CHUNK == 0) {
+                output.add(segments.subList(startIndex, index));
+                startIndex = index;
+            }
+        }
+    }
+
+    private static Chunk writeChunk(
+            UploadScope scope,
+            Uploader uploader,
+            TableState table,
+            List<TableSegment> segments,
+            Map<ByteString, ObjectReference> objectsByHash) {
+        CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT_CHUNK);
+        segments.forEach(segment -> chunk.addSegments(Checkpoint.encodeSegment(table.getDefinition(), segment)));
+        ByteString content = chunk.build().toByteString();
+        ByteString hash = segments.getFirst().getRows() instanceof MemoryChunk
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(Hashing.sha256()
+                        .hashBytes(content.asReadOnlyByteBuffer())
+                        .asBytes());
+        ObjectReference object = hash.isEmpty() ? null : objectsByHash.get(hash);
+        if (object == null) {
+            object = uploader.uploadChunk(scope.createCheckpointKey(), content);
+        }
+        return new Chunk(segments.getFirst().getFirstRowId(), object, hash);
+    }
+}

@@ -1,0 +1,103 @@
+package io.wharf.table.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableSubset;
+import java.util.List;
+
+/**
+ * Builds snapshots from chosen segments of another snapshot, on the same node or on another. Such a snapshot serves only
+ * scans: it has no catalog. Its files stay readable for as long as the original is pinned.
+ */
+public final class TableSubsets {
+    private TableSubsets() {}
+
+    /** Returns {@code snapshot} with only {@code segments} left in the table that has {@code tableId}. */
+    public static DatabaseSnapshot restrictTable(DatabaseSnapshot snapshot, long tableId, List<Segment> segments) {
+        DatabaseState state = (DatabaseState) snapshot;
+        SegmentTree tree = SegmentTree.EMPTY;
+        for (Segment segment : segments) {
+            tree = tree.putSegment(unwrapSegment(segment));
+        }
+        return state.withTable(state.getTableState(tableId).withTree(tree));
+    }
+
+    /** Returns {@code snapshot} with {@code table} in place of its own version of that table. */
+    public static DatabaseSnapshot replaceTable(DatabaseSnapshot snapshot, TableSnapshot table) {
+        return ((DatabaseState) snapshot).withTable((TableState) table);
+    }
+
+    /** Returns {@code snapshot} with the table {@code tableId} of {@code source} added under {@code scanId}, but not to its catalog. */
+    public static DatabaseSnapshot addTable(
+            DatabaseSnapshot snapshot, DatabaseState source, long tableId, long scanId) {
+        TableState table = source.getTableState(tableId);
+        return ((DatabaseState) snapshot)
+                .withTable(TableState.createEmpty(table.getDefinition().withId(scanId))
+                        .withTree(table.getTree()));
+    }
+
+    /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */
+    public static ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
+        // Without a primary key, the receiver builds no key index for the in-memory rows.
+        boolean hasMemoryRows = segments.stream().anyMatch(segment -> segment.data() instanceof MemoryRows);
+        TableSubset.Builder subset = TableSubset.newBuilder()
+                .setDefinition(DefinitionEncoding.encodeRelation(
+                        hasMemoryRows
+                                ? new TableDefinition(
+                                        table.id(),
+                                        table.schemaName(),
+                                        table.name(),
+                                        table.columns(),
+                                        List.of(),
+                                        table.nextColumnId())
+                                : table));
+        for (Segment segment : segments) {
+            RowIdSet addresses = RowIdSet.createRange(
+                    segment.data().getFirstRowId(), segment.data().getRowCount());
+            subset.addSegments(Checkpoint.encodeSegment(table, unwrapSegment(segment)).toBuilder()
+                    .setRowIds(addresses.encodeSet()));
+        }
+        return subset.build().toByteString();
+    }
+
+    public static DatabaseSnapshot decodeSnapshot(TableStorage storage, List<ByteString> subsets)
+            throws InvalidProtocolBufferException {
+        DatabaseState state = DatabaseState.createEmpty(storage, "");
+        for (ByteString bytes : subsets) {
+            state = state.withTable(decodeTable(storage, bytes));
+        }
+        return state;
+    }
+
+    public static TableState decodeTable(TableStorage storage, ByteString bytes) throws InvalidProtocolBufferException {
+        TableSubset subset = TableSubset.parseFrom(bytes);
+        TableState table =
+                TableState.createEmpty((TableDefinition) DefinitionEncoding.decodeRelation(subset.getDefinition()));
+        SegmentTree tree = SegmentTree.EMPTY;
+        for (SegmentRecord segment : subset.getSegmentsList()) {
+            tree = tree.putSegment(Checkpoint.decodeSegment(storage, table, segment));
+        }
+        // A key lookup visits the uncommitted rows only if their counter has advanced.
+        TableSegment last = tree.findFloor(Long.MAX_VALUE);
+        long nextStagedId = Math.max(RowIdSpace.STAGED.firstId, last == null ? 0 : last.getEndRowId());
+        return table.withTree(tree)
+                .withCounters(
+                        new RowIdCounters(
+                                RowIdSpace.INLINE.endId, RowIdSpace.UPDATED.endId, RowIdSpace.BULK.endId, nextStagedId),
+                        0);
+    }
+
+    private static TableSegment unwrapSegment(Segment segment) {
+        return new TableSegment((SegmentRows) segment.data(), (PagedMask) segment.deletions());
+    }
+}

@@ -1,0 +1,163 @@
+package io.wharf.table.write;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableRead;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Creates the commits of maintenance, and inspects any commit. */
+public final class Changes {
+    private Changes() {}
+
+    /** Returns the commit that seals the table's open tail chunks. It never conflicts. */
+    public static TransactionChanges createSealTail(long tableId) {
+        return createBuilder().addSealedTableIds(tableId).build();
+    }
+
+    /**
+     * Writes the live rows of {@code segments} to new files, and returns the commit that replaces them. It conflicts only
+     * if the table is altered, truncated or dropped, or another rewrite takes one of the segments. After 53100, it deletes its files.
+     *
+     * @param segments segments of the table in {@code state}, consecutive within each {@link RowIdSpace};
+     *     those in memory must be sealed
+     */
+    public static TransactionChanges rewriteSegments(DatabaseState state, long tableId, List<Segment> segments) {
+        return prepareRewrite(state, tableId, segments).get();
+    }
+
+    /** Returns a task that does what {@link #rewriteSegments} does, without a reference to {@code state}. */
+    public static Supplier<TransactionChanges> prepareRewrite(
+            DatabaseState state, long tableId, List<Segment> segments) {
+        List<Function<RewriteUploads, Rewrite>> rewrites = segments.stream()
+                .collect(Collectors.groupingBy(RowIdSpace::findSpace, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(inputs -> SegmentRewriter.prepareRewrite(state, tableId, inputs))
+                .toList();
+        TransactionChanges.Builder changes = createBuilder();
+        changes.addPreconditionsBuilder()
+                .setRelationId(tableId)
+                .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
+        TableStorage storage = state.getUploadScope().storage();
+        return () -> {
+            RewriteUploads uploads = new RewriteUploads(storage);
+            try {
+                return changes.clone()
+                        .addAllRewrites(rewrites.stream()
+                                .map(rewrite -> rewrite.apply(uploads))
+                                .toList())
+                        .build();
+            } catch (WharfException failure) {
+                // No commit can refer to these uploads, since their keys have not left this task.
+                if (failure.getSqlState() == SqlState.DISK_FULL) {
+                    uploads.discardUploads();
+                }
+                throw failure;
+            }
+        };
+    }
+
+    /** Returns the objects that {@code changes} refer to. No state refers to a delete file: only replay needs it. */
+    public static List<ObjectReference> listObjects(TransactionChanges changes) {
+        return listObjects(changes, true);
+    }
+
+    /** Returns {@link #listObjects} without the files that are shared with another table. */
+    public static List<ObjectReference> listUploads(TransactionChanges changes) {
+        return listObjects(changes, false);
+    }
+
+    /** Returns the versions of the tables whose files {@code changes} share. */
+    public static Set<Long> listSourceVersions(TransactionChanges changes) {
+        Set<Long> versions = new HashSet<>(0);
+        for (TableWrite write : changes.getWritesList()) {
+            for (SegmentRecord file : write.getFilesList()) {
+                if (file.hasSourceVersion()) {
+                    versions.add(file.getSourceVersion());
+                }
+            }
+        }
+        return versions;
+    }
+
+    private static List<ObjectReference> listObjects(TransactionChanges changes, boolean includesShared) {
+        List<ObjectReference> objects = new ArrayList<>();
+        for (TableWrite write : changes.getWritesList()) {
+            for (SegmentRecord file : write.getFilesList()) {
+                if (includesShared || !file.hasSourceVersion()) {
+                    StoredFile.addObjects(file.getFile(), objects);
+                }
+            }
+            objects.addAll(write.getDeleteFilesList());
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            rewrite.getOutputsList().forEach(file -> StoredFile.addObjects(file.getFile(), objects));
+        }
+        return objects;
+    }
+
+    /** Returns the tables in which {@code changes} insert, delete or check rows. */
+    public static List<Long> listWrittenTableIds(TransactionChanges changes) {
+        return changes.getWritesList().stream().map(TableWrite::getTableId).toList();
+    }
+
+    /** Returns the tables in which a concurrent write can invalidate {@code changes}. */
+    public static List<Long> listValidatedTableIds(TransactionChanges changes) {
+        return Stream.concat(
+                        listWrittenTableIds(changes).stream(),
+                        changes.getReadsList().stream().map(TableRead::getTableId))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the part of {@code changes} that nodes need in order to prefetch its files. It cannot be applied. */
+    public static TransactionChanges createAnnouncement(TransactionChanges changes) {
+        TransactionChanges.Builder announcement = TransactionChanges.newBuilder();
+        for (TableWrite write : changes.getWritesList()) {
+            announcement
+                    .addWritesBuilder()
+                    .setTableId(write.getTableId())
+                    .addAllFiles(write.getFilesList().stream()
+                            .filter(file -> !file.hasSourceVersion())
+                            .toList())
+                    .addAllDeleteFiles(write.getDeleteFilesList());
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            Rewrite.Builder announced = announcement.addRewritesBuilder().setTableId(rewrite.getTableId());
+            rewrite.getOutputsList()
+                    .forEach(output -> announced
+                            .addOutputsBuilder()
+                            .setFile(output.getFile())
+                            .setRowIds(RowIdSet.createRange(
+                                            RowIdSet.decodeSet(output.getRowIds())
+                                                    .getFirstId(),
+                                            1)
+                                    .encodeSet()));
+        }
+        return announcement.build();
+    }
+
+    public static TransactionChanges.Builder createBuilder() {
+        return TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
+    }
+}

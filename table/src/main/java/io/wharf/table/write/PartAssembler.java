@@ -1,0 +1,205 @@
+package io.wharf.table.write;
+
+import com.google.common.base.Verify;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.DataFile;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
+import io.wharf.table.SegmentData;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.KeyCheck;
+import io.wharf.table.proto.PartTarget;
+import io.wharf.table.proto.WrittenPart;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PagedMask;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.state.TableSubsets;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/**
+ * Combines the parts of one statement, which other nodes wrote, in a workspace. It sees their file descriptors and
+ * deleted addresses, but none of their rows. The encoding methods are thread-safe; one thread calls the others.
+ */
+public final class PartAssembler {
+    /** A table and its past version may share a chunk, and have different columns. */
+    private record ChunkKey(long tableId, SegmentData chunk) {}
+
+    private final Workspace workspace;
+    private final UploadScope scope;
+    private final TableState original;
+    private final MaskEdits deletes;
+    private final Map<Integer, List<DataFileDescriptor>> filesByPartIndex = new TreeMap<>();
+    private final Map<Integer, List<TableSegment>> segmentsByPartIndex = new HashMap<>();
+
+    /** Uploaded copies of in-memory rows, which would otherwise travel in every request that reads them. */
+    private final Map<ChunkKey, StoredFile> storedChunks = new ConcurrentHashMap<>();
+
+    private TableState masked;
+    private TableState staged;
+
+    public PartAssembler(Workspace workspace, long tableId) {
+        this.workspace = workspace;
+        this.scope = workspace.getUploadScope();
+        this.original = ((DatabaseState) workspace.getSnapshot()).getTableState(tableId);
+        this.deletes = new MaskEdits(original);
+        this.masked = original;
+        this.staged = original;
+    }
+
+    /** Uploads those of {@code segments} that are in memory, unless an earlier call has. */
+    public void storeMemoryRows(TableDefinition table, List<Segment> segments) {
+        List<MemoryChunk> chunks = segments.stream()
+                .map(Segment::data)
+                .filter(data -> data instanceof MemoryChunk
+                        && data.getRowCount() > 0
+                        && !storedChunks.containsKey(new ChunkKey(table.id(), data)))
+                .map(MemoryChunk.class::cast)
+                .toList();
+        try (DataFileWriter writer = new DataFileWriter(scope, table)) {
+            for (MemoryChunk chunk : chunks) {
+                writer.appendRows(chunk.selectColumns(table.columns()));
+                writer.endFile();
+            }
+            List<DataFileDescriptor> files = writer.finishFiles();
+            Verify.verify(
+                    files.size() == chunks.size(), "%s chunks were stored as %s files", chunks.size(), files.size());
+            for (int index = 0; index < chunks.size(); index++) {
+                MemoryChunk chunk = chunks.get(index);
+                storedChunks.put(
+                        new ChunkKey(table.id(), chunk),
+                        new StoredFile(
+                                scope.storage(),
+                                files.get(index),
+                                chunk.getRowIds(),
+                                ColumnLists.listKeyColumns(table)));
+            }
+        }
+    }
+
+    /** Does {@link TableSubsets#encodeSubset}, with the uploaded copies of in-memory rows. */
+    public ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
+        return TableSubsets.encodeSubset(
+                table,
+                segments.stream()
+                        .map(segment -> {
+                            StoredFile file = storedChunks.get(new ChunkKey(table.id(), segment.data()));
+                            return file == null ? segment : new Segment(file, segment.deletions());
+                        })
+                        .toList());
+    }
+
+    /** Encodes {@code table} for {@link PartTargets#decodeTarget}. The part may delete rows of {@code segments}. */
+    public ByteString encodeTarget(TableDefinition table, List<Segment> segments) {
+        // A part deletes only rows that its query found live, so it needs no masks, and no segment that no query read.
+        List<Segment> unmasked = segments.stream()
+                .filter(segment -> segment.data() instanceof DataFile
+                        || storedChunks.containsKey(new ChunkKey(table.id(), segment.data())))
+                .map(segment -> new Segment(segment.data(), PagedMask.EMPTY))
+                .toList();
+        return PartTarget.newBuilder()
+                .setDatabasePrefix(scope.databasePrefix())
+                .setVersion(scope.version())
+                .setTable(encodeSubset(table, unmasked))
+                .build()
+                .toByteString();
+    }
+
+    /** Returns {@code snapshot} with a further table that has the files of {@code parts}. No commit refers to them. */
+    public DatabaseSnapshot addTemporaryTable(
+            DatabaseSnapshot snapshot, TableDefinition definition, List<ByteString> parts) {
+        TableState table = TableState.createEmpty(definition);
+        for (ByteString part : parts) {
+            for (DataFileDescriptor file : parsePart(part).getFilesList()) {
+                table = table.appendFile(RowIdSpace.BULK, scope.storage(), file, PagedMask.EMPTY);
+            }
+        }
+        return ((DatabaseState) snapshot).withTable(table);
+    }
+
+    /** Adds a result of {@link TableWriter#finishPart}. Returns false if it deletes a row that another part deleted. */
+    public boolean addPart(int partIndex, ByteString bytes) {
+        WrittenPart part = parsePart(bytes);
+        filesByPartIndex.put(partIndex, part.getFilesList());
+        return deletes.deleteRows(RowIdSet.decodeSet(part.getDeletedAddresses()));
+    }
+
+    /** Appends the files to the table in the order of the part indexes. No part may follow. */
+    public void stageFiles() {
+        masked = deletes.buildTable();
+        staged = masked;
+        // A workspace's chunk must be its last segment, so it becomes a file if files follow it.
+        TableSegment chunk = staged.findLastChunk(RowIdSpace.STAGED);
+        if (chunk != null && filesByPartIndex.values().stream().anyMatch(files -> !files.isEmpty())) {
+            storeMemoryRows(staged.getDefinition(), List.of(chunk.asSegment()));
+            staged = staged.withTree(staged.getTree()
+                    .putSegment(chunk.withRows(Objects.requireNonNull(storedChunks.get(new ChunkKey(
+                            staged.getDefinition().id(), chunk.asSegment().data()))))));
+        }
+        filesByPartIndex.forEach((partIndex, files) -> {
+            long firstAddress = staged.getCounters().nextStagedId();
+            for (DataFileDescriptor file : files) {
+                staged = staged.appendFile(RowIdSpace.STAGED, scope.storage(), file, PagedMask.EMPTY);
+            }
+            segmentsByPartIndex.put(
+                    partIndex,
+                    files.isEmpty() ? List.of() : staged.getTree().listSegments(firstAddress, RowIdSpace.STAGED.endId));
+        });
+    }
+
+    /** Returns the encoder of the {@link PartTargets#checkKeys} input for some staged parts, or empty if they add no key. */
+    public Optional<Supplier<ByteString>> prepareKeyCheck(List<Integer> partIndexes) {
+        List<TableSegment> newFiles = partIndexes.stream()
+                .flatMap(index -> Objects.requireNonNull(segmentsByPartIndex.get(index)).stream())
+                .toList();
+        if (newFiles.isEmpty() || !staged.hasPrimaryKey()) {
+            return Optional.empty();
+        }
+        List<Segment> overlapping = newFiles.stream()
+                .flatMap(
+                        file -> staged
+                                .getTree()
+                                .listSegments(0, Long.MAX_VALUE, file.getRows().getKeyRange())
+                                .stream())
+                .distinct()
+                .filter(segment -> segment.getLiveRowCount() > 0)
+                .map(TableSegment::asSegment)
+                .toList();
+        TableDefinition table = staged.getDefinition();
+        storeMemoryRows(table, overlapping);
+        return Optional.of(() -> KeyCheck.newBuilder()
+                .setTable(encodeSubset(table, overlapping))
+                .addAllNewFileAddresses(
+                        newFiles.stream().map(TableSegment::getFirstRowId).toList())
+                .build()
+                .toByteString());
+    }
+
+    /** Returns the workspace with the changes of all parts, whose keys the caller has checked. */
+    public Workspace finishWrite() {
+        return workspace.withWrite(staged, MaskEdits.findDeletedIds(masked, original));
+    }
+
+    private static WrittenPart parsePart(ByteString bytes) {
+        try {
+            return WrittenPart.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.wharf.table.write;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.TableStorage;
+import io.wharf.table.proto.KeyCheck;
+import io.wharf.table.proto.PartTarget;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableState;
+import io.wharf.table.state.TableSubsets;
+
+/** A worker's side of the messages of a {@link PartAssembler}. */
+public final class PartTargets {
+    /** A workspace that has only {@code table}, and uploads under the coordinator's lease. It cannot be committed. */
+    public record Target(TableDefinition table, Workspace workspace) {}
+
+    private PartTargets() {}
+
+    public static Target decodeTarget(TableStorage storage, ByteString bytes) throws InvalidProtocolBufferException {
+        PartTarget target = PartTarget.parseFrom(bytes);
+        TableState table = TableSubsets.decodeTable(storage, target.getTable());
+        return new Target(
+                table.getDefinition(),
+                Workspace.begin(DatabaseState.createEmpty(storage, target.getDatabasePrefix())
+                        .withVersion(target.getVersion())
+                        .withTable(table)));
+    }
+
+    /** Throws 23505 or 21000 if a new row of the encoded check has the key of another live row. */
+    public static void checkKeys(TableStorage storage, ByteString bytes, TableWriter.RepeatedKeyPolicy policy)
+            throws InvalidProtocolBufferException {
+        KeyCheck check = KeyCheck.parseFrom(bytes);
+        TableState table = TableSubsets.decodeTable(storage, check.getTable());
+        ConstraintChecks.checkNewKeys(
+                storage,
+                table,
+                check.getNewFileAddressesList().stream()
+                        .map(table::getSegmentOfAddress)
+                        .toList(),
+                policy);
+    }
+}

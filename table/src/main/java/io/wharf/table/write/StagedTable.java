@@ -1,0 +1,140 @@
+package io.wharf.table.write;
+
+import com.google.common.collect.Sets;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.ConsPStack;
+import org.pcollections.PStack;
+
+/**
+ * What a workspace knows about a table that it changed, besides the table's view.
+ *
+ * @param replacesRows whether the transaction created or truncated the table, so that no committed row matters
+ * @param sourceVersions for the object key of each staged file that is shared with another table, that table's version
+ * @param movedChunk the last chunk that was replaced by a copy of its live rows
+ * @param replacedChunkKeys the {@link TransientKeys} of the chunks that are no longer in the view
+ */
+record StagedTable(
+        StagedDeletes deletes,
+        boolean replacesRows,
+        Map<String, Long> sourceVersions,
+        @Nullable TableSegment movedChunk,
+        PStack<RowBatch> replacedChunkKeys) {
+    static final StagedTable UNCHANGED =
+            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, ConsPStack.empty());
+    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, ConsPStack.empty());
+
+    StagedTable withDeletes(StagedDeletes newDeletes) {
+        return new StagedTable(newDeletes, replacesRows, sourceVersions, movedChunk, replacedChunkKeys);
+    }
+
+    StagedTable withMovedChunk(TableSegment chunk) {
+        return new StagedTable(deletes, replacesRows, sourceVersions, chunk, replacedChunkKeys);
+    }
+
+    StagedTable addReplacedChunkKeys(List<RowBatch> batches) {
+        Set<RowBatch> distinctBatches = Sets.newIdentityHashSet();
+        distinctBatches.addAll(replacedChunkKeys);
+        distinctBatches.addAll(batches);
+        return new StagedTable(deletes, replacesRows, sourceVersions, movedChunk, ConsPStack.from(distinctBatches));
+    }
+
+    /** Returns whether the staged rows of {@code view} and the rows of {@code committed} are under one primary key. */
+    boolean sharesKeys(@Nullable TableState committed, TableState view) {
+        return committed != null
+                && !replacesRows
+                && view.hasPrimaryKey()
+                && ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), committed.getKeyColumns());
+    }
+
+    /** Returns whether the row at {@code address} was copied from {@code movedChunk}. */
+    boolean isMovedRow(long address) {
+        return movedChunk != null
+                && address >= movedChunk.getFirstRowId()
+                && address < movedChunk.getEndRowId()
+                && !movedChunk.getMask().isDeleted((int) (address - movedChunk.getFirstRowId()));
+    }
+
+    boolean hasUploads(TableState view) {
+        return !deletes.files().isEmpty()
+                || view.listSegments(RowIdSpace.STAGED).stream()
+                        .anyMatch(segment -> segment.getRows() instanceof StoredFile);
+    }
+
+    /**
+     * Returns the write that turns {@code committed} into {@code view}, or empty if there is nothing to apply or check.
+     *
+     * @param committed null if the transaction created the table
+     */
+    Optional<TableWrite> encodeWrite(@Nullable TableState committed, TableState view) {
+        TableWrite.Builder write =
+                TableWrite.newBuilder().setTableId(view.getDefinition().id());
+        if (committed != null) {
+            write.setValidated(committed.encodeCounters())
+                    .setAddsConstraints(!replacesRows
+                            && ConstraintChecks.addsConstraints(committed.getDefinition(), view.getDefinition()));
+        }
+        deletes.encodeInto(write);
+        new TransientKeys(this, committed, view).encodeInto(write);
+        for (TableSegment segment : view.listSegments(RowIdSpace.STAGED)) {
+            if (segment.getLiveRowCount() == 0) {
+                continue;
+            }
+            if (segment.getRows() instanceof StoredFile file) {
+                SegmentRecord.Builder stored = write.addFilesBuilder()
+                        .setFile(file.getDescriptor())
+                        .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+                Optional.ofNullable(sourceVersions.get(file.getObjectKey())).ifPresent(stored::setSourceVersion);
+            } else {
+                encodeInlineRows(
+                        committed,
+                        view,
+                        segment.loadLiveRows(view.getDefinition().columns(), 0),
+                        write);
+            }
+        }
+        boolean hasEffect = write.getAddsConstraints()
+                || write.getHasUnlistedAbsentKeys()
+                || !write.getAbsentKeys().isEmpty()
+                || !deletes.isEmpty()
+                || write.getFilesCount() > 0
+                || !write.getInlineRows().isEmpty();
+        return hasEffect ? Optional.of(write.build()) : Optional.empty();
+    }
+
+    /** Puts last the rows for {@link RowIdSpace#UPDATED}. The choice affects only speed, and a single segment needs none. */
+    private void encodeInlineRows(
+            @Nullable TableState committed, TableState view, RowBatch rows, TableWrite.Builder write) {
+        RowBatch orderedRows = rows;
+        if (committed != null && committed.getTree().size() > 1 && !deletes.isEmpty()) {
+            if (!deletes.files().isEmpty() || deletes.countInlineIds() >= rows.rowCount()) {
+                write.setUpdatedRowCount(rows.rowCount());
+            } else if (view.hasPrimaryKey() && view.getKeyColumns().equals(committed.getKeyColumns())) {
+                long[] addresses = committed.findKeys(view.encodeKeys(rows));
+                IntArrayList newIndexes = new IntArrayList(addresses.length);
+                IntArrayList updatedIndexes = new IntArrayList();
+                for (int index = 0; index < addresses.length; index++) {
+                    (addresses[index] == TableSnapshot.ABSENT ? newIndexes : updatedIndexes).add(index);
+                }
+                write.setUpdatedRowCount(updatedIndexes.size());
+                newIndexes.addAll(updatedIndexes);
+                orderedRows = rows.gather(newIndexes.elements(), addresses.length);
+            }
+        }
+        write.setInlineRows(RowBatchEncoding.encodeRows(orderedRows));
+    }
+}

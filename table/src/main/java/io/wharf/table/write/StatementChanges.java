@@ -1,0 +1,250 @@
+package io.wharf.table.write;
+
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.RowReader;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.state.ChangeValidator;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.RowDifference;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.state.TableSubsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The rows that one statement wrote to one table: those in which {@code after} differs from {@code before}. Both have one base. */
+public record StatementChanges(Workspace before, Workspace after, long tableId) {
+    /** Returns the indexes of those of {@code keys} whose rows the statement inserted, updated or deleted. */
+    public BitSet findWrittenKeys(RowBatch keys) {
+        KeyBatch encodedKeys = KeyBatch.encodeKeys(keys);
+        long[] oldAddresses = getView(before).findKeys(encodedKeys);
+        long[] newAddresses = getView(after).findKeys(encodedKeys);
+        StagedTable staged = after.getStagedTable(tableId);
+        BitSet written = new BitSet();
+        for (int index = 0; index < oldAddresses.length; index++) {
+            if (oldAddresses[index] != newAddresses[index] && !staged.isMovedRow(oldAddresses[index])) {
+                written.set(index);
+            }
+        }
+        return written;
+    }
+
+    /** Returns the indexes of those of {@code keys} whose rows earlier statements wrote, in {@code before} or in {@code newBefore}. */
+    public BitSet findEarlierWrittenKeys(Workspace newBefore, RowBatch keys) {
+        BitSet written = new BitSet();
+        if (after.getStagedTable(tableId).replacesRows()) {
+            written.set(0, keys.rowCount());
+            return written;
+        }
+        for (Workspace earlier : List.of(before, newBefore)) {
+            if (hasWrites(earlier)) {
+                written.or(new StatementChanges(Workspace.begin(earlier.getBase()), earlier, tableId)
+                        .findWrittenKeys(keys));
+            }
+        }
+        return written;
+    }
+
+    /** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
+    public Predicate<DatabaseState> createLivenessTest() {
+        long id = tableId;
+        RowIdSet rowIds =
+                MaskEdits.findDeletedIds(getView(after), getView(before)).union(findIdsBehindStagedRows());
+        return state -> rowIds.isEmpty()
+                || (state.findTableState(id) != null
+                        && state.getTableState(id).deleteIds(rowIds).isPresent());
+    }
+
+    /** Returns the ids of the committed rows whose keys the statement changed after an earlier statement had. */
+    private RowIdSet findIdsBehindStagedRows() {
+        StagedTable staged = after.getStagedTable(tableId);
+        if (!hasEarlierRows() || !staged.sharesKeys(before.getBase().findTableState(tableId), getView(before))) {
+            return RowIdSet.EMPTY;
+        }
+        TableState committed = getCommitted(before);
+        MaskEdits edits = new MaskEdits(committed);
+        for (TableSegment previous : getView(before).listSegments(RowIdSpace.STAGED)) {
+            TableSegment current = Objects.requireNonNullElse(
+                    getView(after).getTree().findSegment(previous.getFirstRowId()),
+                    Objects.requireNonNullElse(staged.movedChunk(), previous));
+            int[] positions = current.getMask().subtractMask(previous.getMask());
+            if (positions.length > 0) {
+                RowBatch keys = RowReader.readPositions(
+                        previous.asSegment().data(), getView(before).getKeyColumns(), positions);
+                Arrays.stream(RowReader.findAddresses(committed, keys)).forEach(edits::deleteRow);
+            }
+        }
+        return MaskEdits.findDeletedIds(edits.buildTable(), committed);
+    }
+
+    /** Returns whether earlier statements have uncommitted rows in the table. */
+    public boolean hasEarlierRows() {
+        return !getView(before).listSegments(RowIdSpace.STAGED).isEmpty();
+    }
+
+    /** Returns whether earlier statements uploaded files for the table that {@code newBefore} lacks, so that all their keys count as changed. */
+    public boolean hasReplacedEarlierFiles(Workspace newBefore) {
+        return !listStagedFileKeys(newBefore).containsAll(listStagedFileKeys(before));
+    }
+
+    private Set<String> listStagedFileKeys(Workspace workspace) {
+        return getView(workspace).listSegments(RowIdSpace.STAGED).stream()
+                .flatMap(segment ->
+                        segment.getRows() instanceof StoredFile file ? Stream.of(file.getObjectKey()) : Stream.empty())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the snapshot of {@code after} with only the uncommitted rows in the table. */
+    public DatabaseSnapshot selectStagedRows() {
+        return TableSubsets.restrictTable(
+                after.getSnapshot(),
+                tableId,
+                getView(after).listSegments(RowIdSpace.STAGED).stream()
+                        .map(TableSegment::asSegment)
+                        .toList());
+    }
+
+    /**
+     * Returns the distinct primary keys whose committed or uncommitted rows differ between {@code before} and {@code
+     * newBefore}. A table that was altered, truncated or dropped in between is error 40001.
+     */
+    public RowBatch findChangedKeys(Workspace newBefore) {
+        checkDefinition(newBefore);
+        if (!getView(before).hasPrimaryKey()) {
+            return new RowBatch(List.of(), 0);
+        }
+        RowBatch viewKeys = new RowDifference(getView(before), getView(newBefore)).readKeys();
+        // A row that was inserted concurrently, and that an earlier statement now deletes, is in neither view.
+        if (!(hasWrites(before) || hasWrites(newBefore))
+                || before.getStagedTable(tableId).replacesRows()) {
+            return viewKeys;
+        }
+        RowBatch keys = RowBatch.concatenate(
+                ColumnLists.listColumnTypes(getView(before).getKeyColumns()),
+                List.of(viewKeys, new RowDifference(getCommitted(before), getCommitted(newBefore)).readKeys()));
+        BitSet distinct = KeyBatch.encodeKeys(keys).findRepeatedKeys();
+        distinct.flip(0, keys.rowCount());
+        return keys.gather(distinct.stream().toArray(), distinct.cardinality());
+    }
+
+    /**
+     * Returns {@code newBefore} with the statement's changes, except those of {@code keys}, in time that does not depend on
+     * the size of the changes. {@code keys} includes those of {@link #findChangedKeys} that this or an earlier statement wrote.
+     * If the table has no primary key, and the
+     * earlier statements' changes to it differ, it is error 40001.
+     */
+    public Workspace moveOnto(Workspace newBefore, RowBatch keys) {
+        checkDefinition(newBefore);
+        TableState table = getView(after);
+        StagedTable staged = after.getStagedTable(tableId)
+                .addReplacedChunkKeys(newBefore.getStagedTable(tableId).replacedChunkKeys());
+        if (!table.hasPrimaryKey()
+                && (!before.getStagedTable(tableId)
+                                .deletes()
+                                .equals(newBefore.getStagedTable(tableId).deletes())
+                        || new RowDifference(getView(before), getView(newBefore)).hasStagedRows())) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
+        }
+        if (keys.rowCount() == 0) {
+            return newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
+        }
+        KeyBatch encodedKeys = KeyBatch.encodeKeys(keys);
+        if (!staged.replacesRows()) {
+            TableState restored = restoreCommittedRows(table, encodedKeys);
+            staged = staged.withDeletes(staged.deletes().removeIds(MaskEdits.findDeletedIds(table, restored)));
+            table = restored;
+        }
+        Workspace moved = newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
+        return staged.replacesRows() || hasWrites(newBefore) ? copyRows(getView(newBefore), encodedKeys, moved) : moved;
+    }
+
+    private TableState rebaseTable(TableState table, Workspace newBefore) {
+        return after.getStagedTable(tableId).replacesRows()
+                ? table
+                : new TableRebase(before.getBase().getStorage(), getCommitted(before), getCommitted(newBefore))
+                        .rebaseView(table);
+    }
+
+    private TableState restoreCommittedRows(TableState table, KeyBatch keys) {
+        long[] committedAddresses = getCommitted(before).findKeys(keys);
+        long[] viewAddresses = table.findKeys(keys);
+        BitSet repeated = keys.findRepeatedKeys();
+        MaskEdits edits = new MaskEdits(table);
+        for (int index = 0; index < viewAddresses.length; index++) {
+            if (committedAddresses[index] != viewAddresses[index] && !repeated.get(index)) {
+                if (viewAddresses[index] != TableSnapshot.ABSENT) {
+                    edits.deleteRow(viewAddresses[index]);
+                }
+                if (committedAddresses[index] != TableSnapshot.ABSENT) {
+                    edits.restoreRow(committedAddresses[index]);
+                }
+            }
+        }
+        return edits.buildTable();
+    }
+
+    /** Makes the rows with {@code keys} in {@code target} equal to those in {@code source}, which has the same base. */
+    private Workspace copyRows(TableState source, KeyBatch keys, Workspace target) {
+        long[] sourceAddresses = source.findKeys(keys);
+        long[] deletedAddresses = getView(target).findKeys(keys);
+        for (int index = 0; index < sourceAddresses.length; index++) {
+            if (sourceAddresses[index] != TableSnapshot.ABSENT && sourceAddresses[index] < RowIdSpace.STAGED.firstId) {
+                deletedAddresses[index] = TableSnapshot.ABSENT;
+            }
+        }
+        long[] copiedAddresses = Arrays.stream(sourceAddresses)
+                .filter(address -> address >= RowIdSpace.STAGED.firstId)
+                .sorted()
+                .distinct()
+                .toArray();
+        try (TableWriter writer = target.openWriter(tableId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.assumeVacantKeys();
+            writer.extendInlineLimit();
+            writer.deleteRows(deletedAddresses, deletedAddresses.length);
+            if (copiedAddresses.length > 0) {
+                writer.appendRows(RowReader.readAddresses(
+                        source, source.getDefinition().columns(), copiedAddresses, RowReader::readPositions));
+            }
+            return writer.finish();
+        }
+    }
+
+    private void checkDefinition(Workspace newBefore) {
+        boolean replacesRows = before.getStagedTable(tableId).replacesRows();
+        if (before.getBase().getPersistentCatalog().getDefinitionVersion(tableId)
+                        != newBefore.getBase().getPersistentCatalog().getDefinitionVersion(tableId)
+                || !getView(before).getDefinition().equals(getView(newBefore).getDefinition())
+                || replacesRows != newBefore.getStagedTable(tableId).replacesRows()
+                || !(replacesRows
+                        || getView(before)
+                                .getKeyColumns()
+                                .equals(getCommitted(before).getKeyColumns()))) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_SCHEMA_CHANGE);
+        }
+    }
+
+    private boolean hasWrites(Workspace workspace) {
+        return !workspace.getStagedTable(tableId).deletes().isEmpty()
+                || !getView(workspace).listSegments(RowIdSpace.STAGED).isEmpty();
+    }
+
+    private TableState getView(Workspace workspace) {
+        return (TableState) workspace.getSnapshot().getTable(tableId);
+    }
+
+    private TableState getCommitted(Workspace workspace) {
+        return workspace.getBase().getTableState(tableId);
+    }
+}

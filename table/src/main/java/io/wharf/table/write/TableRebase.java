@@ -1,0 +1,134 @@
+package io.wharf.table.write;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.KeyLookup;
+import io.wharf.table.state.ChangeValidator;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PagedMask;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a transaction's view of a table over to a newer committed version. Only the segments that differ between the
+ * two committed versions are visited, so the time does not depend on the size of the transaction.
+ */
+final class TableRebase {
+    private final TableStorage storage;
+    private final TableState older;
+    private final TableState newer;
+
+    TableRebase(TableStorage storage, TableState older, TableState newer) {
+        this.storage = storage;
+        this.older = older;
+        this.newer = newer;
+    }
+
+    /** Returns {@code newer} with the changes that {@code view} has over {@code older}, or throws 40001. */
+    TableState rebaseView(TableState view) {
+        TableState rebased = mergeSegments(view);
+        if (older.getChangeCount() == newer.getChangeCount()) {
+            return rebased;
+        }
+        List<TableSegment> addedSegments = rebased.listSegmentsAddedSince(older.getCounters());
+        ConstraintChecks.checkAddedConstraints(storage, older.getDefinition(), rebased, addedSegments);
+        List<TableSegment> stagedSegments = rebased.listSegments(RowIdSpace.STAGED);
+        if (rebased.hasPrimaryKey() && !stagedSegments.isEmpty()) {
+            for (TableSegment segment : addedSegments) {
+                checkKeys(rebased, segment, stagedSegments);
+            }
+        }
+        return rebased;
+    }
+
+    private TableState mergeSegments(TableState view) {
+        SegmentTree tree = view.getTree();
+        RowIdSet.Builder movedDeletes = new RowIdSet.Builder();
+        for (TableSegment previous : older.getTree().subtractTree(newer.getTree())) {
+            TableSegment own = Objects.requireNonNull(tree.findSegment(previous.getFirstRowId()));
+            if (!hasSamePositions(previous, newer.getTree().findSegment(previous.getFirstRowId()))) {
+                own.collectIdsDeletedSince(previous.getMask(), movedDeletes);
+                tree = tree.removeSegment(own);
+            }
+        }
+        boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
+        for (TableSegment committed : newer.getTree().subtractTree(older.getTree())) {
+            TableSegment own = tree.findSegment(committed.getFirstRowId());
+            TableSegment indexed = hasOtherKey
+                    ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns()))
+                    : committed;
+            tree = tree.putSegment(own == null ? indexed : indexed.withMask(mergeMasks(own, committed)));
+        }
+
+        TableState merged = view.withTree(tree)
+                .withCounters(
+                        newer.getCounters()
+                                .withNextId(
+                                        RowIdSpace.STAGED, view.getCounters().nextStagedId()),
+                        view.getChangeCount());
+        return merged.deleteIds(movedDeletes.build())
+                .orElseThrow(() -> TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE));
+    }
+
+    private static boolean hasSamePositions(TableSegment previous, @Nullable TableSegment current) {
+        return current != null && current.getRows().hasSamePositions(previous.getRows());
+    }
+
+    private PagedMask mergeMasks(TableSegment own, TableSegment committed) {
+        PagedMask previousMask =
+                older.getSegmentOfAddress(committed.getFirstRowId()).getMask();
+        if (own.getMask() == previousMask) {
+            return committed.getMask();
+        }
+        PagedMask.Editor editor = own.getMask().createEditor();
+        for (int position : committed.getMask().subtractMask(previousMask)) {
+            if (!editor.setPosition(position)) {
+                throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
+            }
+        }
+        return editor.build();
+    }
+
+    /** Throws if a row that others added to {@code segment} has the key of a staged row. */
+    private void checkKeys(TableState rebased, TableSegment segment, List<TableSegment> stagedSegments) {
+        TableSegment stagedChunk = rebased.findLastChunk(RowIdSpace.STAGED);
+        if (segment.getRows() instanceof MemoryChunk) {
+            RowBatch keys = segment.loadLiveRows(
+                    rebased.getKeyColumns(), segment.findFirstPositionAddedSince(older.getCounters()));
+            probeKeys(rebased, keys, RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
+        } else if (stagedChunk != null && stagedSegments.size() == 1) {
+            probeKeys(
+                    rebased,
+                    stagedChunk.loadLiveRows(rebased.getKeyColumns(), 0),
+                    segment.getFirstRowId(),
+                    segment.getEndRowId());
+        } else {
+            ConstraintChecks.findDuplicateKey(storage, List.of(segment), stagedSegments)
+                    .ifPresent(duplicate -> {
+                        throw createKeyConflict(TableErrors.createUniqueViolation(rebased, duplicate.address()));
+                    });
+        }
+    }
+
+    private static void probeKeys(TableState table, RowBatch keys, long fromRowId, long toRowId) {
+        KeyLookup lookup = new KeyLookup(KeyBatch.encodeKeys(keys));
+        table.getTree().findKeys(lookup, fromRowId, toRowId);
+        int keyIndex = lookup.findFirstFoundKey();
+        if (keyIndex >= 0) {
+            throw createKeyConflict(TableErrors.createUniqueViolation(table, keys, keyIndex));
+        }
+    }
+
+    private static WharfException createKeyConflict(WharfException uniqueViolation) {
+        return TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_INSERT, uniqueViolation);
+    }
+}

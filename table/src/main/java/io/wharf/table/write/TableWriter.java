@@ -1,0 +1,300 @@
+package io.wharf.table.write;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.duckdb.ParquetFiles;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.WrittenPart;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PagedMask;
+import io.wharf.table.state.PersistentCatalog;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
+ * its deletes. A small write stays in memory and is committed inline; a large one is uploaded as files.
+ */
+public final class TableWriter implements AutoCloseable {
+    static final long INLINE_BYTE_LIMIT = 2 << 20;
+
+    /** Bounds the inline rows of all tables, which the owner receives in one request. */
+    private static final long TRANSACTION_INLINE_BYTE_LIMIT = 8 << 20;
+    /** Rows up to this size may use the limit of the transaction once more, since they would make a very small file. */
+    private static final long SMALL_FILE_BYTES = 512 << 10;
+    /** The description of a file would be about as large as these rows. */
+    private static final long ALWAYS_INLINE_BYTES = 4 << 10;
+    /** See {@link #extendInlineLimit}. */
+    private static final int CATCH_UP_INLINE_FACTOR = 3;
+
+    /** Nodes prefetch a small announcement whole, so the files of a very large write must not arrive one by one. */
+    private static final int MAX_EARLY_ANNOUNCEMENT_COUNT = 16;
+
+    /** What happens when the statement inserts one key twice. */
+    public enum RepeatedKeyPolicy {
+        /** Error 23505. */
+        UNIQUE_VIOLATION,
+        /** Error 21000; 23505 if each new row replaces a deleted one, because then updates of keys have collided. */
+        CARDINALITY_VIOLATION,
+        /** The later row is skipped, and so is a row whose key the table had before the statement. */
+        SKIP
+    }
+
+    private final Workspace workspace;
+    private final TableState original;
+    private final RepeatedKeyPolicy policy;
+    private final TableStorage storage;
+    private final MaskEdits deletes;
+    private final DataFileWriter fileWriter;
+    private final AtomicInteger announcedFileCount = new AtomicInteger();
+
+    /** With {@link RepeatedKeyPolicy#SKIP}: a table of the rows that this statement has accepted. */
+    private TableState acceptedRows;
+
+    private boolean keysAreVacant;
+    private boolean extendsInlineLimit;
+    /** The number of appended rows minus the number of deleted rows. */
+    private long rowCountChange;
+
+    TableWriter(Workspace workspace, TableState original, RepeatedKeyPolicy policy) {
+        this.workspace = workspace;
+        this.original = original;
+        this.policy = policy;
+        storage = workspace.getBase().getStorage();
+        deletes = new MaskEdits(original);
+        fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
+        acceptedRows = original.withTree(SegmentTree.EMPTY);
+    }
+
+    /**
+     * Deletes the rows at the first {@code count} of {@code addresses}, which come from the workspace's snapshot. Negative
+     * addresses are ignored.
+     *
+     * @return the indexes of the addresses that this statement had deleted already
+     */
+    @CanIgnoreReturnValue
+    public BitSet deleteRows(long[] addresses, int count) {
+        BitSet repeated = new BitSet();
+        for (int index = 0; index < count; index++) {
+            if (addresses[index] >= 0 && !deleteRow(addresses[index])) {
+                repeated.set(index);
+            }
+        }
+        return repeated;
+    }
+
+    /** Deletes the live row of the snapshot at {@code address}. Returns false if this statement had deleted it already. */
+    public boolean deleteRow(long address) {
+        boolean isDeleted = deletes.deleteRow(address);
+        rowCountChange -= isDeleted ? 1 : 0;
+        return isDeleted;
+    }
+
+    /** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
+    public boolean hasDeletedRow(long address) {
+        return deletes.isDeleted(address);
+    }
+
+    /**
+     * Inserts {@code rows}, which has exactly the table's column types. A NULL in a NOT NULL column is error 23502.
+     *
+     * @return the indexes of the rows that {@link RepeatedKeyPolicy#SKIP} skipped
+     */
+    @CanIgnoreReturnValue
+    public BitSet appendRows(RowBatch rows) {
+        ConstraintChecks.checkNotNull(original.getDefinition(), rows);
+        ParquetFiles.checkWritable(rows);
+        if (policy == RepeatedKeyPolicy.SKIP && original.hasPrimaryKey()) {
+            return appendRowsWithNewKeys(rows);
+        }
+        fileWriter.appendRows(rows);
+        rowCountChange += rows.rowCount();
+        return new BitSet();
+    }
+
+    /** Declares that the statement deletes each row of the table whose key it inserts, so that only its own rows can collide. */
+    public void assumeVacantKeys() {
+        keysAreVacant = true;
+    }
+
+    /**
+     * Lets rows that fit the inline limit by themselves stay inline beside several times as many earlier ones. Otherwise the
+     * rounds of a catch-up would keep uploading the rows that changed during their previous upload.
+     */
+    public void extendInlineLimit() {
+        extendsInlineLimit = true;
+    }
+
+    /** Checks the keys (23505 or 21000), waits for the uploads, and returns the workspace with the statement's changes. */
+    public Workspace finish() {
+        TableState masked = deletes.buildTable();
+        TableState table = masked;
+        boolean keysAreChecked = !table.hasPrimaryKey() || policy == RepeatedKeyPolicy.SKIP || !fileWriter.hasRows();
+        boolean ownRowsFit = fitsInline(0, 0, 1);
+        int limitFactor = ownRowsFit && extendsInlineLimit ? CATCH_UP_INLINE_FACTOR : 1;
+        if (!keysAreChecked && ownRowsFit) {
+            checkBufferedKeys(masked);
+            keysAreChecked = true;
+        }
+        // A workspace has at most one chunk for each table. A chunk that cannot grow is replaced with its live rows.
+        TableSegment chunk = table.findLastChunk(RowIdSpace.STAGED);
+        Workspace target = workspace;
+        if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows(), limitFactor)) {
+            fileWriter.appendRows(chunk.loadLiveRows(table.getDefinition().columns(), 0));
+            table = table.withTree(table.getTree().removeSegment(chunk));
+            target = workspace.withMovedChunk(original.getDefinition().id(), chunk);
+        }
+        if (fitsInline(0, 0, limitFactor)) {
+            table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
+            fileWriter.close();
+            return target.withWrite(table, MaskEdits.findDeletedIds(masked, original));
+        }
+        // The deletes are uploaded, and prefetched by other nodes, while the workers write the last file.
+        fileWriter.endFile();
+        Workspace deleting = target.withWrite(masked, MaskEdits.findDeletedIds(masked, original));
+        deleting.announceDeletes(original.getDefinition().id());
+        table = stageFiles(table);
+        if (!keysAreChecked) {
+            checkFileKeys(table);
+        }
+        fileWriter.close();
+        return deleting.withWrite(table, RowIdSet.EMPTY);
+    }
+
+    /** Ends the current file, so that later rows go to the next one. */
+    public void endFile() {
+        fileWriter.endFile();
+    }
+
+    /** Uploads all rows, and returns the changes for {@link PartAssembler#addPart}. It does not check the keys. */
+    public ByteString finishPart() {
+        return WrittenPart.newBuilder()
+                .addAllFiles(fileWriter.finishFiles())
+                .setDeletedAddresses(MaskEdits.findDeletedAddresses(deletes.buildTable(), original)
+                        .encodeSet())
+                .build()
+                .toByteString();
+    }
+
+    /** Abandons the write if it is not finished. */
+    @Override
+    public void close() {
+        fileWriter.close();
+    }
+
+    /** A part's workspace has no catalog, and announces nothing: its coordinator announces all files at once. */
+    private void announceFile(DataFileDescriptor file) {
+        PersistentCatalog catalog = workspace.getBase().getPersistentCatalog();
+        if (catalog.getDefinitionVersion(original.getDefinition().id()) < 0
+                || announcedFileCount.incrementAndGet() > MAX_EARLY_ANNOUNCEMENT_COUNT) {
+            return;
+        }
+        workspace
+                .getUploadScope()
+                .announceUploads(TableWrite.newBuilder()
+                        .setTableId(original.getDefinition().id())
+                        .addFiles(SegmentRecord.newBuilder().setFile(file)));
+    }
+
+    private RepeatedKeyPolicy getErrorPolicy() {
+        return rowCountChange == 0 ? RepeatedKeyPolicy.UNIQUE_VIOLATION : policy;
+    }
+
+    private boolean canAppendTo(MemoryChunk chunk, int limitFactor) {
+        return !chunk.isSealed() && fitsInline(chunk.getRowCount(), chunk.getSizeBytes(), limitFactor);
+    }
+
+    private boolean fitsInline(int additionalRowCount, long additionalBytes, int limitFactor) {
+        return fileWriter.getFileCount() == 0
+                && fileWriter.getBufferedRowCount() + additionalRowCount
+                        <= limitFactor * storage.getOptions().inlineRowLimit()
+                && fitsByteLimits(fileWriter.getBufferedBytes() + additionalBytes, limitFactor);
+    }
+
+    private boolean fitsByteLimits(long sizeBytes, int limitFactor) {
+        return sizeBytes <= ALWAYS_INLINE_BYTES
+                || (sizeBytes <= limitFactor * INLINE_BYTE_LIMIT
+                        && sizeBytes
+                                        + workspace.computeInlineBytes()
+                                        - workspace.getInlineBytes(
+                                                original.getDefinition().id())
+                                <= (limitFactor + (sizeBytes <= SMALL_FILE_BYTES ? 1 : 0))
+                                        * TRANSACTION_INLINE_BYTE_LIMIT);
+    }
+
+    private BitSet appendRowsWithNewKeys(RowBatch rows) {
+        KeyBatch keys = original.encodeKeys(rows);
+        BitSet skipped = keys.findRepeatedKeys();
+        long[] existingAddresses = original.findKeys(keys);
+        long[] acceptedAddresses = acceptedRows.findKeys(keys);
+        int[] acceptedIndexes = new int[rows.rowCount()];
+        int acceptedCount = 0;
+        for (int index = 0; index < rows.rowCount(); index++) {
+            if (skipped.get(index) || existingAddresses[index] >= 0 || acceptedAddresses[index] >= 0) {
+                skipped.set(index);
+            } else {
+                acceptedIndexes[acceptedCount++] = index;
+            }
+        }
+        RowBatch accepted = skipped.isEmpty() ? rows : rows.gather(acceptedIndexes, acceptedCount);
+        int previousFileCount = fileWriter.getFileCount();
+        fileWriter.appendRows(accepted);
+        acceptedRows = fileWriter.getFileCount() == previousFileCount
+                ? acceptedRows.appendRows(RowIdSpace.STAGED, accepted)
+                : stageFiles(original.withTree(SegmentTree.EMPTY));
+        return skipped;
+    }
+
+    private RowBatch concatenateBufferedRows() {
+        return RowBatch.concatenate(original.getColumnTypes(), fileWriter.getBufferedBatches());
+    }
+
+    private void checkBufferedKeys(TableState masked) {
+        RowBatch keyColumns = ColumnLists.concatenateKeys(original.getDefinition(), fileWriter.getBufferedBatches());
+        KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
+        BitSet repeated = keys.findRepeatedKeys();
+        if (!repeated.isEmpty() && getErrorPolicy() == RepeatedKeyPolicy.CARDINALITY_VIOLATION) {
+            throw TableErrors.createCardinalityViolation();
+        }
+        // Without this statement's deletes, the search for an updated key ends at its newest version instead of
+        // visiting all.
+        long[] addresses = (keysAreVacant ? original.withTree(SegmentTree.EMPTY) : original).findKeys(keys);
+        for (int index = 0; index < addresses.length; index++) {
+            if (repeated.get(index) || (addresses[index] != TableSnapshot.ABSENT && masked.isLive(addresses[index]))) {
+                throw TableErrors.createUniqueViolation(original, keyColumns, index);
+            }
+        }
+    }
+
+    private void checkFileKeys(TableState table) {
+        List<TableSegment> newFiles =
+                table.getTree().listSegments(original.getCounters().nextStagedId(), RowIdSpace.STAGED.endId);
+        SegmentTree newTree = SegmentTree.EMPTY;
+        for (TableSegment file : newFiles) {
+            newTree = newTree.putSegment(file);
+        }
+        ConstraintChecks.checkNewKeys(
+                storage, keysAreVacant ? table.withTree(newTree) : table, newFiles, getErrorPolicy());
+    }
+
+    private TableState stageFiles(TableState table) {
+        TableState staged = table;
+        for (DataFileDescriptor file : fileWriter.finishFiles()) {
+            staged = staged.appendFile(RowIdSpace.STAGED, storage, file, PagedMask.EMPTY);
+        }
+        return staged;
+    }
+}

@@ -1,0 +1,33 @@
+package io.wharf.table.write;
+
+import io.wharf.table.TableStorage;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.Locale;
+import java.util.UUID;
+
+/**
+ * Where one writer uploads. Object keys contain the version that it started from, so that the garbage collector keeps
+ * them while that version is pinned.
+ */
+public record UploadScope(TableStorage storage, String databasePrefix, long version) {
+    String createDataKey(String extension) {
+        return createKey("data", extension);
+    }
+
+    void announceUploads(TableWrite.Builder write) {
+        storage.getUploadListener()
+                .announceUploads(
+                        databasePrefix,
+                        TransactionChanges.newBuilder().addWrites(write).build());
+    }
+
+    public String createCheckpointKey() {
+        return createKey("checkpoints", "chunk");
+    }
+
+    private String createKey(String directoryName, String extension) {
+        return String.format(
+                Locale.ROOT, "%s%s/%020d-%s.%s", databasePrefix, directoryName, version, UUID.randomUUID(), extension);
+    }
+}

@@ -1,0 +1,388 @@
+package io.wharf.table.write;
+
+import com.google.common.collect.Sets;
+import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.RelationPrecondition;
+import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.ChangeValidator;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PersistentCatalog;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.state.TableVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.ConsPStack;
+import org.pcollections.HashTreePMap;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PMap;
+import org.pcollections.PSet;
+import org.pcollections.PVector;
+import org.pcollections.TreePVector;
+
+/**
+ * A transaction's uncommitted changes on top of a committed state, its base. Immutable: each operation returns a new
+ * workspace, so a failed statement or a savepoint needs no undo. Rows that it has uploaded are protected from garbage
+ * collection for as long as the version passed to {@link #begin} is pinned.
+ */
+public final class Workspace {
+    private final UploadScope scope;
+    private final DatabaseState base;
+
+    /** The base with the schema changes applied, the deleted rows masked, and the new rows in the staged id space. */
+    private final DatabaseState view;
+
+    private final PVector<SchemaChange> schemaChanges;
+    private final PMap<Long, StagedTable> stagedTables;
+    private final PSet<Long> readTableIds;
+
+    private Workspace(
+            UploadScope scope,
+            DatabaseState base,
+            DatabaseState view,
+            PVector<SchemaChange> schemaChanges,
+            PMap<Long, StagedTable> stagedTables,
+            PSet<Long> readTableIds) {
+        this.scope = scope;
+        this.base = base;
+        this.view = view;
+        this.schemaChanges = schemaChanges;
+        this.stagedTables = stagedTables;
+        this.readTableIds = readTableIds;
+    }
+
+    public static Workspace begin(DatabaseState state) {
+        return new Workspace(
+                state.getUploadScope(), state, state, TreePVector.empty(), HashTreePMap.empty(), HashTreePSet.empty());
+    }
+
+    /** Returns the state against which the changes were last validated. */
+    public DatabaseState getBase() {
+        return base;
+    }
+
+    /** Returns the base with this workspace's changes. */
+    public DatabaseSnapshot getSnapshot() {
+        return view;
+    }
+
+    public boolean hasChanges() {
+        return !schemaChanges.isEmpty() || !stagedTables.isEmpty();
+    }
+
+    public boolean changesTable(long tableId) {
+        return stagedTables.containsKey(tableId);
+    }
+
+    /** Returns whether the changes refer to uploaded files. */
+    public boolean isBulk() {
+        for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
+            if (entry.getValue().hasUploads(view.getTableState(entry.getKey()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the size of the staged rows that are in memory. */
+    public long computeInlineBytes() {
+        return stagedTables.keySet().stream().mapToLong(this::getInlineBytes).sum();
+    }
+
+    long getInlineBytes(long tableId) {
+        TableSegment chunk = view.getTableState(tableId).findLastChunk(RowIdSpace.STAGED);
+        return chunk == null ? 0 : ((MemoryChunk) chunk.getRows()).getSizeBytes();
+    }
+
+    /** Returns about how many more rows of the table, like those staged so far, can be updated before a file is uploaded. */
+    public int estimateInlineCapacity(long tableId) {
+        TableState table = view.findTableState(tableId);
+        TableSegment chunk = table == null ? null : table.findLastChunk(RowIdSpace.STAGED);
+        TableStorage.Options options = scope.storage().getOptions();
+        int rowCapacity = options.inlineRowLimit();
+        if (chunk != null) {
+            long rowBytes = ((MemoryChunk) chunk.getRows()).getSizeBytes() / chunk.getRowCount() + 1;
+            // The margin is for wider rows, and for the deleted rows that the chunk keeps until it is full.
+            rowCapacity = (int) Math.min(rowCapacity, TableWriter.INLINE_BYTE_LIMIT / rowBytes) * 7 / 8
+                    - chunk.getLiveRowCount();
+        }
+        return Math.min(
+                rowCapacity,
+                options.inlineDeleteSlotLimit()
+                        - getStagedTable(tableId).deletes().inlineSlotCount());
+    }
+
+    /** Applies one DDL statement. An added NOT NULL or primary key is checked against the rows: 23502 or 23505. */
+    public Workspace applySchemaChanges(List<SchemaChange> changes) {
+        DatabaseState newView = view.applySchemaChanges(changes);
+        PMap<Long, StagedTable> staged = stagedTables;
+        for (SchemaChange change : changes) {
+            staged = switch (change) {
+                case SchemaChange.CreateRelation(TableDefinition table) ->
+                    staged.plus(table.id(), StagedTable.REPLACED);
+                case SchemaChange.TruncateTable(long tableId) -> staged.plus(tableId, StagedTable.REPLACED);
+                case SchemaChange.DropRelation(long relationId) -> staged.minus(relationId);
+                case SchemaChange.AlterRelation(TableDefinition table) -> {
+                    checkAddedConstraints(view.findTableState(table.id()), newView.findTableState(table.id()));
+                    yield staged.plus(table.id(), staged.getOrDefault(table.id(), StagedTable.UNCHANGED));
+                }
+                default -> staged;
+            };
+        }
+        return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, readTableIds);
+    }
+
+    /**
+     * Fills {@code targetId}, which this workspace has just created or truncated, with the rows of {@code sourceId}. It shares the
+     * source's files and copies only its in-memory rows. The target has the source's columns and key.
+     *
+     * @param source this workspace, or one that was begun on a past version; its base stays pinned until the commit
+     */
+    public Workspace cloneRows(long targetId, Workspace source, long sourceId) {
+        TableState target = view.getTableState(targetId);
+        Map<String, Long> sourceVersions =
+                new HashMap<>(source.getStagedTable(sourceId).sourceVersions());
+        List<TableSegment> chunks = new ArrayList<>();
+        for (TableSegment segment :
+                source.view.getTableState(sourceId).getTree().listSegments()) {
+            if (!(segment.getRows() instanceof StoredFile file)) {
+                chunks.add(segment);
+                continue;
+            }
+            target = target.appendFile(RowIdSpace.STAGED, scope.storage(), file.getDescriptor(), segment.getMask());
+            if (RowIdSpace.findSpace(segment.getFirstRowId()) != RowIdSpace.STAGED) {
+                sourceVersions.put(file.getObjectKey(), source.base.getVersion());
+            }
+        }
+        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions, null, ConsPStack.empty());
+        Workspace sharing = new Workspace(
+                scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
+        try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.assumeVacantKeys();
+            for (TableSegment chunk : chunks) {
+                RowStream rows = chunk.readLiveRows(target.getDefinition().columns());
+                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    writer.appendRows(batch);
+                }
+            }
+            return writer.finish();
+        }
+    }
+
+    /** Makes the commit fail with 40001 if another transaction changes the table or view first, as SERIALIZABLE requires. */
+    public Workspace recordRead(long tableId) {
+        return base.getCatalog().findRelation(tableId).isEmpty() || readTableIds.contains(tableId)
+                ? this
+                : new Workspace(scope, base, view, schemaChanges, stagedTables, readTableIds.plus(tableId));
+    }
+
+    /**
+     * Makes the commit fail with 40001 if it would discard a commit that the transaction has not seen: one to a table that
+     * it drops or truncates or from which it drops a column, or to a table that it read and then replaced by renaming.
+     * Throws 40001 if the base already has such a commit.
+     *
+     * @param firstReadVersions by table id, the committed version that the transaction first read
+     * @param includesUnread false exempts the tables that were not read, for a statement whose effect is the same on any snapshot
+     */
+    public Workspace guardDiscardedData(Map<Long, TableVersion> firstReadVersions, boolean includesUnread) {
+        if (schemaChanges.isEmpty()) {
+            return this;
+        }
+        Workspace guarded = this;
+        for (long tableId :
+                new DiscardedData(base, view, schemaChanges).findGuardedTableIds(firstReadVersions, includesUnread)) {
+            guarded = guarded.recordRead(tableId);
+        }
+        return guarded;
+    }
+
+    /** Returns the ids of the committed relations that the changes drop. */
+    public Set<Long> listDroppedIds() {
+        Set<Long> relationIds = new HashSet<>();
+        for (SchemaChange change : schemaChanges) {
+            if (change instanceof SchemaChange.DropRelation(long relationId)
+                    && base.getCatalog().findRelation(relationId).isPresent()) {
+                relationIds.add(relationId);
+            }
+        }
+        return relationIds;
+    }
+
+    public TableWriter openWriter(long tableId, TableWriter.RepeatedKeyPolicy policy) {
+        return new TableWriter(this, view.getTableState(tableId), policy);
+    }
+
+    /** Returns the commit, in time that does not depend on the size of the uploaded files. */
+    public TransactionChanges toChanges() {
+        TransactionChanges.Builder changes = encodePreconditions();
+        schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
+        stagedTables.forEach(
+                (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
+                        .ifPresent(changes::addWrites));
+        return changes.build();
+    }
+
+    /**
+     * Returns the same changes on top of {@code newer}, a descendant of the base, in time that depends on what changed in
+     * between. A conflict is error 40001; if another transaction inserted the same key, its cause is the 23505 error.
+     */
+    public Workspace rebase(DatabaseState newer) {
+        if (newer == base) {
+            return this;
+        }
+        DatabaseState newView = rebaseSchemaChanges(newer);
+        for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
+            long tableId = entry.getKey();
+            TableState table = view.getTableState(tableId);
+            if (!entry.getValue().replacesRows()) {
+                TableState olderTable = base.getTableState(tableId);
+                TableState newerTable = newer.getTableState(tableId);
+                TableState rebased = new TableRebase(scope.storage(), olderTable, newerTable).rebaseView(table);
+                if (olderTable.getChangeCount() != newerTable.getChangeCount()) {
+                    new TransientKeys(entry.getValue(), olderTable, table).checkAbsence(olderTable, newerTable);
+                }
+                table = rebased;
+            }
+            newView = newView.withTable(table);
+        }
+        return new Workspace(scope, newer, newView, schemaChanges, stagedTables, readTableIds);
+    }
+
+    /** Throws 40001 if DDL in {@code newer} conflicts with the changes, or a table of {@link #recordRead} has changed. */
+    public void checkPreconditions(DatabaseState newer) {
+        DatabaseState _ = rebaseSchemaChanges(newer);
+    }
+
+    private DatabaseState rebaseSchemaChanges(DatabaseState newer) {
+        ChangeValidator.findViolatedPrecondition(newer, encodePreconditions().build())
+                .ifPresent(reason -> {
+                    throw TableErrors.createSerializationFailure(reason);
+                });
+        try {
+            return newer.applySchemaChanges(schemaChanges);
+        } catch (WharfException exception) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.describeSchemaConflict(exception), null);
+        }
+    }
+
+    /** Lets other nodes prefetch the table's newest delete file. */
+    void announceDeletes(long tableId) {
+        getStagedTable(tableId).deletes().files().stream()
+                .findFirst()
+                .ifPresent(file -> scope.announceUploads(
+                        TableWrite.newBuilder().setTableId(tableId).addDeleteFiles(file)));
+    }
+
+    UploadScope getUploadScope() {
+        return scope;
+    }
+
+    /** Returns this workspace with {@code table} as its view, which deletes the committed rows {@code deletedIds} too. */
+    Workspace withWrite(TableState table, RowIdSet deletedIds) {
+        long tableId = table.getDefinition().id();
+        return table == view.getTableState(tableId)
+                ? this
+                : withTable(table, getStagedTable(tableId).deletes().addIds(deletedIds, scope));
+    }
+
+    /** Notes that the live rows of {@code chunk} get new addresses without being changed. */
+    Workspace withMovedChunk(long tableId, TableSegment chunk) {
+        StagedTable staged = getStagedTable(tableId).withMovedChunk(chunk);
+        RowBatch keys = staged.sharesKeys(base.findTableState(tableId), view.getTableState(tableId))
+                ? TransientKeys.findChunkKeys(chunk, view.getTableState(tableId), base.getTableState(tableId))
+                : null;
+        return withStagedTable(
+                view.getTableState(tableId), keys == null ? staged : staged.addReplacedChunkKeys(List.of(keys)));
+    }
+
+    private Workspace withTable(TableState table, StagedDeletes deletes) {
+        return withStagedTable(table, getStagedTable(table.getDefinition().id()).withDeletes(deletes));
+    }
+
+    Workspace withStagedTable(TableState table, StagedTable staged) {
+        long tableId = table.getDefinition().id();
+        return new Workspace(
+                scope, base, view.withTable(table), schemaChanges, stagedTables.plus(tableId, staged), readTableIds);
+    }
+
+    StagedTable getStagedTable(long tableId) {
+        return stagedTables.getOrDefault(tableId, StagedTable.UNCHANGED);
+    }
+
+    private void checkAddedConstraints(@Nullable TableState previous, @Nullable TableState altered) {
+        if (previous != null
+                && altered != null
+                && ConstraintChecks.addsConstraints(previous.getDefinition(), altered.getDefinition())) {
+            ConstraintChecks.checkAddedConstraints(
+                    scope.storage(),
+                    previous.getDefinition(),
+                    altered,
+                    altered.getTree().listSegments());
+        }
+    }
+
+    /** Returns a commit with what must be as it is in the base: the relations that the changes use, and the reads. */
+    private TransactionChanges.Builder encodePreconditions() {
+        Set<Long> relationIds = new HashSet<>(stagedTables.keySet());
+        Set<Long> alteredIds = new HashSet<>();
+        for (SchemaChange change : schemaChanges) {
+            switch (change) {
+                case SchemaChange.CreateRelation create -> relationIds.addAll(listDependencyIds(create.definition()));
+                case SchemaChange.AlterRelation alter -> {
+                    relationIds.addAll(listDependencyIds(alter.definition()));
+                    alteredIds.add(alter.definition().id());
+                }
+                case SchemaChange.DropRelation drop -> relationIds.add(drop.relationId());
+                case SchemaChange.ReplaceAccessList replace
+                when replace.key() instanceof AccessKey.Relation relation -> relationIds.add(relation.relationId());
+                default -> {}
+            }
+        }
+        relationIds.addAll(alteredIds);
+        Set<Long> readViewIds = Sets.filter(readTableIds, relationId -> base.findTableState(relationId) == null);
+        relationIds.addAll(readViewIds);
+        TransactionChanges.Builder changes = Changes.createBuilder();
+        PersistentCatalog catalog = base.getPersistentCatalog();
+        for (long relationId : relationIds) {
+            long definitionVersion = catalog.getDefinitionVersion(relationId);
+            if (definitionVersion >= 0) {
+                RelationPrecondition.Builder precondition = changes.addPreconditionsBuilder()
+                        .setRelationId(relationId)
+                        .setDefinitionVersion(definitionVersion);
+                if (alteredIds.contains(relationId)) {
+                    precondition.getKnownDependentsBuilder().addAllViewIds(catalog.listDependentViewIds(relationId));
+                }
+            }
+        }
+        for (long tableId : readTableIds.minusAll(readViewIds)) {
+            changes.addReadsBuilder()
+                    .setTableId(tableId)
+                    .setChangeCount(base.getTableState(tableId).getChangeCount());
+        }
+        return changes;
+    }
+
+    private static List<Long> listDependencyIds(RelationDefinition relation) {
+        return relation instanceof ViewDefinition definition ? definition.dependencyIds() : List.of();
+    }
+}

@@ -1,0 +1,52 @@
+package io.wharf.table.write;
+
+import static io.wharf.table.TestDatabase.TABLE_ID;
+import static io.wharf.table.TestDatabase.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TestDatabase;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PartAssemblerTest {
+    @Test
+    void partsUploadUnderCoordinatorsLease(@TempDir Path directory) throws InvalidProtocolBufferException {
+        try (TestDatabase database = new TestDatabase(directory)) {
+            TableDefinition table = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+            database.createTable(table);
+            database.commitRows(LongStream.range(0, 100));
+            PartAssembler assembler = new PartAssembler(database.beginTransaction(), TABLE_ID);
+            ByteString target = assembler.encodeTarget(
+                    table, database.head.getTable(TABLE_ID).getSegments());
+            for (int partIndex = 0; partIndex < 2; partIndex++) {
+                try (TableWriter writer = PartTargets.decodeTarget(database.storage, target)
+                        .workspace()
+                        .openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+                    writer.deleteRows(new long[] {RowIdSpace.BULK.firstId + partIndex}, 1);
+                    writer.appendRows(createRows(LongStream.of(200 + partIndex)));
+                    assertThat(assembler.addPart(partIndex, writer.finishPart()))
+                            .isTrue();
+                }
+            }
+            assembler.stageFiles();
+            String leasePrefix = TestDatabase.PREFIX + "data/%020d-".formatted(database.head.getVersion());
+
+            assertThat(Changes.listObjects(database.commitWorkspace(assembler.finishWrite())))
+                    .hasSize(4)
+                    .allMatch(object -> object.getKey().startsWith(leasePrefix));
+            assertThat(database.scanTable(database.head).values())
+                    .extracting(List::getFirst)
+                    .hasSize(100)
+                    .contains(200L, 201L)
+                    .doesNotContain(0L, 1L);
+        }
+    }
+}
