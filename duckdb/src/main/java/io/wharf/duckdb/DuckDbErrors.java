@@ -73,7 +73,11 @@ final class DuckDbErrors {
             new Rule("^Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE, null));
 
     private static final String CALLBACK_PREFIX = "wharf-callback-failure-";
-    private static final Pattern CALLBACK_FAILURE = Pattern.compile(CALLBACK_PREFIX + "([0-9a-f-]{36})");
+
+    /** The group that matches is a key of {@link #CALLBACK_FAILURES}. */
+    private static final Pattern CALLBACK_FAILURE =
+            Pattern.compile(CALLBACK_PREFIX + "([0-9a-f-]{36})|Could not read from file \"(.*?)\": ");
+
     private static final Pattern RAISED_ERROR =
             Pattern.compile("Invalid Input Error: ([0-9A-Z]{5}):(.*)", Pattern.DOTALL);
     private static final Pattern ERROR_CLASS = Pattern.compile("^[\\w ]+ Error: ");
@@ -105,13 +109,20 @@ final class DuckDbErrors {
         return 0;
     }
 
+    /** Makes {@code failure} the error of the query whose read of {@code path} has just failed. */
+    static void recordReadFailure(String path, Throwable failure) {
+        CALLBACK_FAILURES.put(path, failure);
+    }
+
     static WharfException convertError(long messagePointer) {
         return convertError(NativeLibrary.readString(messagePointer));
     }
 
     static WharfException convertError(String message) {
         Matcher callback = CALLBACK_FAILURE.matcher(message);
-        Throwable failure = callback.find() ? CALLBACK_FAILURES.asMap().remove(callback.group(1)) : null;
+        Throwable failure = callback.find()
+                ? CALLBACK_FAILURES.asMap().remove(Objects.requireNonNullElse(callback.group(1), callback.group(2)))
+                : null;
         if (failure != null) {
             return failure instanceof WharfException exception
                     ? exception

@@ -9,6 +9,7 @@ import static io.wharf.duckdb.NativeFunction.OPEN_EXT;
 import static io.wharf.duckdb.NativeFunction.SET_CONFIG;
 import static io.wharf.duckdb.NativeFunction.isError;
 
+import com.google.common.reflect.Reflection;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.FloatAggregate;
@@ -37,6 +38,7 @@ public final class DuckDbInstance implements AutoCloseable {
     }
 
     public static DuckDbInstance open(DuckDbSettings settings) {
+        Reflection.initialize(FileCalls.class);
         DuckDbInstance instance = new DuckDbInstance(settings);
         try (DuckDbConnection connection = instance.connect()) {
             OptimizerRules.restrictRules(connection);

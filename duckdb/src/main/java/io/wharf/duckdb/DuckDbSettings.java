@@ -4,13 +4,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The resources and the sandbox of one DuckDB instance.
  *
  * @param threadCount how many threads work on one query, the caller included. With 1, concurrent callers each use a core
  * @param spillDirectory where operators write what exceeds {@code memoryLimitBytes}; not shared with another instance
- * @param allowedDirectories the only directories whose files SQL can read or write
+ * @param allowedDirectories the only directories whose files SQL can read or write, besides each {@link VirtualFile}
  * @param idlePriority whether queries run under {@code SCHED_IDLE}, so that they use only otherwise idle cores (Linux)
  */
 public record DuckDbSettings(
@@ -26,7 +27,7 @@ public record DuckDbSettings(
         return Map.of(
                 "threads",
                 Integer.toString(threadCount),
-                // The default is 4 threads for each core of the machine. They only read ahead in local files.
+                // The default is 4 threads for each core of the machine. They only read ahead in files.
                 "async_threads",
                 Integer.toString(Math.min(threadCount - 1, MAX_ASYNC_THREAD_COUNT)),
                 "memory_limit",
@@ -47,6 +48,7 @@ public record DuckDbSettings(
                 SET GLOBAL Calendar = 'gregorian';
                 SET GLOBAL parquet_metadata_cache = false;
                 SET GLOBAL parquet_use_page_index = false;
+                SET GLOBAL parquet_prefetch_column_gap = 0;
                 SET GLOBAL enable_external_file_cache = false;
                 SET GLOBAL checkpoint_threshold = '1TB';
                 SET GLOBAL temp_directory = %s;
@@ -57,8 +59,10 @@ public record DuckDbSettings(
                 SET GLOBAL enable_external_access = false;
                 SET GLOBAL lock_configuration = true;
                 """.formatted(
-                quotePath(spillDirectory),
-                allowedDirectories.stream().map(DuckDbSettings::quotePath).collect(Collectors.joining(", ")));
+                        quotePath(spillDirectory),
+                        Stream.concat(Stream.of(VirtualFile.DIRECTORY), allowedDirectories.stream())
+                                .map(DuckDbSettings::quotePath)
+                                .collect(Collectors.joining(", ")));
     }
 
     static String quotePath(Path path) {

@@ -35,12 +35,18 @@ final class NativeLibrary {
     /** The whole address space: an offset into this segment is a pointer. */
     static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    private static final SymbolLookup SYMBOLS = loadLibrary();
+    private record Library(SymbolLookup symbols, ImportTable imports) {}
+
+    private static final Library LIBRARY = loadLibrary();
 
     private NativeLibrary() {}
 
+    static ImportTable getImports() {
+        return LIBRARY.imports();
+    }
+
     static MethodHandle linkFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
-        return Linker.nativeLinker().downcallHandle(SYMBOLS.findOrThrow(name), descriptor, options);
+        return Linker.nativeLinker().downcallHandle(LIBRARY.symbols().findOrThrow(name), descriptor, options);
     }
 
     /** Returns the signature of a function whose arguments and result each occupy one integer register. */
@@ -84,10 +90,9 @@ final class NativeLibrary {
         return new IllegalStateException(failure);
     }
 
-    private static SymbolLookup loadLibrary() {
-        String system = System.getProperty("os.name").startsWith("Mac") ? "macos" : "linux";
+    private static Library loadLibrary() {
         String architecture = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "amd64";
-        String resourceName = "/libduckdb_java.so_" + system + "_" + architecture;
+        String resourceName = "/libduckdb_java.so_linux_" + architecture;
         try (InputStream resource = NativeLibrary.class.getResourceAsStream(resourceName)) {
             if (resource == null) {
                 throw new IllegalStateException("the DuckDB library " + resourceName + " is not on the class path");
@@ -95,7 +100,8 @@ final class NativeLibrary {
             Path file = Files.createTempFile("wharf-duckdb", ".so");
             try {
                 Files.copy(resource, file, StandardCopyOption.REPLACE_EXISTING);
-                return SymbolLookup.libraryLookup(file, Arena.global());
+                SymbolLookup symbols = SymbolLookup.libraryLookup(file, Arena.global());
+                return new Library(symbols, new ImportTable(file, symbols, "duckdb_open_ext"));
             } finally {
                 // The mapping outlives the file, so a killed process leaves nothing behind.
                 Files.delete(file);
