@@ -15,6 +15,7 @@ import io.wharf.table.cache.DeleteFileCache;
 import io.wharf.table.cache.DownloadPolicy;
 import io.wharf.table.cache.LocalObjectCache;
 import io.wharf.table.cache.NewestFiles;
+import io.wharf.table.cache.ObjectReader;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.cache.ObjectTransfers;
 import io.wharf.table.cache.ParquetFileCache;
@@ -129,6 +130,10 @@ public final class TableStorage implements AutoCloseable {
 
     public UploadListener getUploadListener() {
         return uploadListener;
+    }
+
+    public ObjectReader getObjectReader() {
+        return rangeCache;
     }
 
     public DataFileCache getFileCache() {

@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
  * Reads verified ranges of objects from the store, and keeps the most frequently read ones in the heap, with the objects'
  * trailers and parsed footers. Thread-safe.
  */
-public final class RangeCache {
+public final class RangeCache implements ObjectReader {
     /** Transferring this much costs about as much as another request. */
     private static final int MAX_GAP_BYTES = 64 << 10;
 
@@ -46,8 +46,8 @@ public final class RangeCache {
                 .build();
     }
 
-    /** Returns the object's metadata of {@code type}. Concurrent callers may each run {@code loader}, which holds no lock. */
-    <T> T loadMetadata(ObjectReference object, Class<T> type, Supplier<T> loader, ToIntFunction<T> weigher) {
+    @Override
+    public <T> T loadMetadata(ObjectReference object, Class<T> type, Supplier<T> loader, ToIntFunction<T> weigher) {
         Key key = new Key(object.getKey(), type);
         Entry entry = entries.getIfPresent(key);
         if (entry != null) {
@@ -58,13 +58,13 @@ public final class RangeCache {
         return metadata;
     }
 
-    /** Implements {@link io.wharf.table.encoding.RangeReader}. No range may cross the start of the trailer. */
+    @Override
     public List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges) {
         return readRanges(object, ranges, MAX_CACHED_READ_BYTES);
     }
 
-    /** Like {@link #readRanges(ObjectReference, List)}, for ranges that are not worth caching. */
-    List<ByteBuffer> readRangesOnce(ObjectReference object, List<ByteRange> ranges) {
+    @Override
+    public List<ByteBuffer> readRangesOnce(ObjectReference object, List<ByteRange> ranges) {
         return readRanges(object, ranges, 0);
     }
 
