@@ -72,6 +72,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 writeSplitter,
                 new StatementCache(redactingExecutor),
                 new WriteAdmission(options.writeLimits()),
+                options.spillDirectory(),
                 new SessionMemory(options.sessionLimits()),
                 new PolicyCache(new PolicyCommitter(catalog, commitService)),
                 new TemporarySchemas(catalog, commitService),

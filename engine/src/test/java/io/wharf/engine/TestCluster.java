@@ -227,7 +227,7 @@ final class TestCluster implements AutoCloseable {
                 commitService,
                 planner,
                 splitter,
-                new EngineOptions(nodeId, groupName, writeLimits, sessionLimits));
+                new EngineOptions(nodeId, groupName, fileDirectory, writeLimits, sessionLimits));
         closer.register(engine::close);
         commitServices.add(commitService);
         engines.add(engine);

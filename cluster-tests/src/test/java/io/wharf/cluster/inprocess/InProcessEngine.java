@@ -9,6 +9,7 @@ import io.wharf.engine.EngineOptions;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.executor.QueryExecutor;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +24,10 @@ final class InProcessEngine implements AutoCloseable {
                 node.service,
                 Reflection.newProxy(QueryExecutor.class, (_, _, _) -> null),
                 (_, _) -> Optional.empty(),
-                EngineOptions.createDefault(node.nodeId, node.service.getNode().getGroupName()));
+                EngineOptions.createDefault(
+                        node.nodeId,
+                        node.service.getNode().getGroupName(),
+                        Path.of(System.getProperty("java.io.tmpdir"))));
     }
 
     /** Logs in as {@code admin}, which reads the policy, and executes {@code sql}. */

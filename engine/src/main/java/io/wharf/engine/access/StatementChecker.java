@@ -62,6 +62,11 @@ final class StatementChecker {
             }
         } else if (write != null) {
             checkWrite(write, statement);
+        } else if (statement.command() instanceof Command.LockingQuery query) {
+            for (TableDefinition table : query.tables()) {
+                requireSchemaUsage(table);
+                requireRelationPrivilege(principal, table, Privilege.UPDATE);
+            }
         }
         statement.literalSchemaNames().forEach(name -> requireSchemaPrivilege(principal, name, Privilege.USAGE));
         for (RelationDefinition relation : statement.scannedRelations()) {

@@ -19,13 +19,13 @@ import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.write.CopyInput;
+import io.wharf.engine.write.LockingStatement;
 import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.explain.PlanText;
-import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
@@ -39,7 +39,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the statements of one session that read or write its database. */
@@ -55,23 +54,18 @@ final class CommandExecutor {
 
     /** An error that DDL on another node may just have resolved is reported only after a head confirmation. */
     StatementHandle prepareStatement(SharedStatement statement, List<SqlType> parameterTypes) {
-        return prepareStatement(statement, parameterTypes, UnaryOperator.identity());
-    }
-
-    private StatementHandle prepareStatement(
-            SharedStatement statement, List<SqlType> parameterTypes, UnaryOperator<BindEnvironment> adjustEnvironment) {
         if (statement.createsTemporaryRelation()) {
             session.enableTemporarySchema();
         }
         Transaction transaction = session.transactions.getTransaction();
         try {
-            return bindStatement(statement, transaction.peekCatalog(false), parameterTypes, adjustEnvironment);
+            return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
         } catch (WharfException e) {
             if (!transaction.canAdvanceSnapshot() || !dependsOnCatalog(e)) {
                 throw e;
             }
         }
-        return bindStatement(statement, transaction.peekCatalog(true), parameterTypes, adjustEnvironment);
+        return bindStatement(statement, transaction.peekCatalog(true), parameterTypes);
     }
 
     static boolean dependsOnCatalog(WharfException bindError) {
@@ -79,19 +73,13 @@ final class CommandExecutor {
     }
 
     private StatementHandle bindStatement(
-            SharedStatement statement,
-            SchemaCatalog catalog,
-            List<SqlType> parameterTypes,
-            UnaryOperator<BindEnvironment> adjustEnvironment) {
+            SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
         StatementHandle handle = session.bindInEnvironment(
                 catalog,
                 session.settings.getValues(),
                 new SearchPathFilter(session.access, false),
                 environment -> new StatementHandle(
-                        statement,
-                        adjustEnvironment.apply(environment),
-                        parameterTypes,
-                        point -> openVersionUnbound(point, catalog)));
+                        statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
@@ -116,8 +104,8 @@ final class CommandExecutor {
     private StatementResult executeRun(StatementRun run, boolean endsTransaction) {
         StatementHandle statement = run.getStatement();
         return switch (statement.getLastPlan().getCommand()) {
-            case Command.Query _ ->
-                startLockingQuery(run, statement.getSharedStatement().getRowLocks(), endsTransaction);
+            case Command.Query _ -> Results.createCounted("SELECT", startQuery(run, endsTransaction));
+            case Command.LockingQuery _ -> executeLockingQuery(run);
             case Command.CopyTo _ -> executeCopyTo(run, endsTransaction);
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
@@ -138,26 +126,29 @@ final class CommandExecutor {
         return Results.createForWrite(write, transaction.prefersWithheldResults());
     }
 
-    /** Runs the writes {@code rowLocks} and then starts the query, all on one snapshot. A write that returns rows replaces the query. */
-    private StatementResult startLockingQuery(
-            StatementRun run, List<SharedStatement> rowLocks, boolean endsTransaction) {
-        if (rowLocks.isEmpty()) {
-            return Results.createCounted("SELECT", startQuery(run, endsTransaction));
+    private StatementResult executeLockingQuery(StatementRun run) {
+        run.requireWritable("SELECT FOR UPDATE");
+        NodeServices services = session.services;
+        Transaction transaction = session.transactions.getTransaction();
+        LockingStatement statement = new LockingStatement(
+                run.getStatement().getLastPlan(),
+                run,
+                services.admission().createReservation(),
+                services.spillDirectory());
+        try {
+            transaction.stageLocks(statement);
+        } catch (RuntimeException e) {
+            statement.close();
+            throw e;
         }
-
-        StatementHandle lock = prepareStatement(
-                rowLocks.getFirst(), run.getStatement().getParameterTypes(), run.getStatement()::applyLiteralTimeZone);
-        StatementRun lockRun = new StatementRun(session, lock, run.getParameters(), run.getCancellation());
-        lockRun.requireWritable("SELECT FOR UPDATE");
-        if (lock.getResultColumns() != null) {
-            run.getStatement().requireResultColumns(lock.getResultColumns());
-            return Results.createForLockingQuery(executeWriteForResult(lockRun, endsTransaction));
-        }
-        executeWrite(lockRun, false);
-        return session.transactions
-                .getTransaction()
-                .runOnCurrentSnapshot(
-                        () -> startLockingQuery(run, rowLocks.subList(1, rowLocks.size()), endsTransaction));
+        return Results.createForLockingQuery(
+                statement,
+                new QueryStream(
+                        statement,
+                        run,
+                        session.activeStatement,
+                        transaction,
+                        services.sessionMemory().getResultAccount()));
     }
 
     private RowStream startQuery(StatementRun run, boolean endsTransaction) {

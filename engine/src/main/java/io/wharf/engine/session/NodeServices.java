@@ -8,6 +8,7 @@ import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,6 +24,7 @@ public record NodeServices(
         WriteSplitter writeSplitter,
         StatementCache statementCache,
         WriteAdmission admission,
+        Path spillDirectory,
         SessionMemory sessionMemory,
         PolicyCache policies,
         TemporarySchemas temporarySchemas,

@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.api.SqlSession.StatementResult;
+import io.wharf.engine.write.LockingStatement;
 import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.WriteOutcome;
 import io.wharf.engine.write.WriteStatement;
@@ -48,10 +49,10 @@ final class Results {
         }
     }
 
-    private record LockingQuery(StatementResult writeResult) implements StatementResult {
+    private record LockingQuery(LockingStatement statement, RowStream rows) implements StatementResult {
         @Override
         public RowStream getRows() {
-            return writeResult.getRows();
+            return rows;
         }
 
         @Override
@@ -61,7 +62,7 @@ final class Results {
 
         @Override
         public boolean tryWithhold() {
-            return writeResult.tryWithhold();
+            return statement.hasSmallResult();
         }
     }
 
@@ -83,9 +84,9 @@ final class Results {
         return createBuffered(outcome.commandTag(), outcome.listReturnedRows());
     }
 
-    /** Returns {@code writeResult} with the command tag of a query. */
-    static StatementResult createForLockingQuery(StatementResult writeResult) {
-        return new LockingQuery(writeResult);
+    /** {@code rows} reads the result of {@code statement}. */
+    static StatementResult createForLockingQuery(LockingStatement statement, RowStream rows) {
+        return new LockingQuery(statement, rows);
     }
 
     /** The tag is {@code commandName} followed by the number of rows that were sent. */

@@ -50,19 +50,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private List<PastTable> pastTables = List.of();
 
     StatementRun(SessionState session, StatementHandle statement, List<@Nullable Object> parameters) {
-        this(session, statement, parameters, new Cancellation());
-    }
-
-    StatementRun(
-            SessionState session,
-            StatementHandle statement,
-            List<@Nullable Object> parameters,
-            Cancellation cancellation) {
         this(
                 session,
                 statement,
                 parameters,
-                cancellation,
+                new Cancellation(),
                 new SearchPathFilter(
                         session.access, statement.getSharedStatement().isDdl()));
     }
@@ -124,6 +116,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     private boolean writesTemporaryRows(BoundPlan plan) {
+        if (plan.getCommand() instanceof Command.LockingQuery query) {
+            return query.tables().stream().allMatch(table -> session.isOwnTemporarySchema(table.schemaName()));
+        }
         Write write = CommandQueries.findWrite(plan.getCommand());
         return write != null
                 && CommandQueries.findSchemaChange(plan.getCommand()) == null

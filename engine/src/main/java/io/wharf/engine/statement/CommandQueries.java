@@ -60,6 +60,7 @@ public final class CommandQueries {
             // without a case.
             case AccessEdit _,
                     Command.Query _,
+                    Command.LockingQuery _,
                     Command.ChangeSchema _,
                     Command.CloneTable _,
                     Command.CopyTo _,
@@ -79,6 +80,7 @@ public final class CommandQueries {
             case Command.Explain explain -> findSchemaChange(explain.command());
             case AccessEdit _,
                     Command.Query _,
+                    Command.LockingQuery _,
                     Write _,
                     Command.CopyFrom _,
                     Command.CopyTo _,
@@ -92,6 +94,7 @@ public final class CommandQueries {
     public static @Nullable Plan findMainPlan(Command command) {
         return switch (command) {
             case Command.Query query -> query.plan();
+            case Command.LockingQuery query -> query.plan();
             case Command.CopyTo copy -> copy.query().plan();
             case Command.DeclareCursor cursor -> cursor.query().plan();
             case Command.Execute execute -> execute.arguments().plan();
@@ -173,6 +176,7 @@ public final class CommandQueries {
     public @Nullable List<ResultColumn> getResultColumns() {
         return switch (command) {
             case Command.Query query -> query.columns();
+            case Command.LockingQuery query -> query.columns();
             case Write write -> write.returning().isEmpty() ? null : write.returning();
             case Command.Explain _ -> EXPLAIN_COLUMNS;
             default -> null;

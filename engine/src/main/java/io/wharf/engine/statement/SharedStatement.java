@@ -21,21 +21,12 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     private final ParsedStatement syntax;
     private final QueryExecutor executor;
-    private final List<SharedStatement> rowLocks;
     private final ReentrantLock bindLock = new ReentrantLock();
     private volatile List<BoundPlan> plans = List.of();
 
     public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
         this.syntax = syntax;
         this.executor = executor;
-        this.rowLocks = syntax.listRowLocks().stream()
-                .map(lock -> new SharedStatement(lock, executor))
-                .toList();
-    }
-
-    /** See {@link ParsedStatement#listRowLocks}. */
-    public List<SharedStatement> getRowLocks() {
-        return rowLocks;
     }
 
     public String getText() {

@@ -58,8 +58,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     @Override
     public boolean isQuery() {
-        return plan.getCommand() instanceof Command.Query
-                && statement.getRowLocks().isEmpty();
+        return plan.getCommand() instanceof Command.Query;
     }
 
     @Override
@@ -74,18 +73,13 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
-        BindEnvironment environment = applyLiteralTimeZone(sessionEnvironment);
+        BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
         if (!plan.isValidFor(environment)) {
             BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());
             plan = newPlan;
         }
         return plan;
-    }
-
-    /** Returns {@code environment} with the literal time zone in which this statement was prepared. */
-    public BindEnvironment applyLiteralTimeZone(BindEnvironment environment) {
-        return environment.withLiteralTimeZone(literalTimeZone);
     }
 
     /** Makes this EXECUTE statement describe the rows of {@code target}. */

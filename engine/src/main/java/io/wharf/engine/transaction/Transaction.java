@@ -16,6 +16,7 @@ import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.write.LockingStatement;
 import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.PointTransaction;
 import io.wharf.engine.write.WriteCombiners;
@@ -73,7 +74,6 @@ public final class Transaction {
     private boolean triedCombining;
     private boolean combiningDisabled;
     private boolean snapshotReused;
-    private boolean snapshotFixed;
     private boolean stagedOnlyAccessEdits = true;
     private boolean stagedAccessEdit;
     private @Nullable Workspace workspace;
@@ -187,18 +187,7 @@ public final class Transaction {
 
     /** Returns whether the next statement gets a new snapshot. */
     public boolean canAdvanceSnapshot() {
-        return pin == null || (!snapshotFixed && isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0);
-    }
-
-    /** Runs a further part of the current statement, which gets no new snapshot at any isolation level. */
-    public <T> T runOnCurrentSnapshot(Supplier<T> part) {
-        boolean wasFixed = snapshotFixed;
-        snapshotFixed = true;
-        try {
-            return part.get();
-        } finally {
-            snapshotFixed = wasFixed;
-        }
+        return pin == null || isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0;
     }
 
     /** Returns whether the current statement has the snapshot of an earlier one, which can be of any age. */
@@ -287,7 +276,7 @@ public final class Transaction {
         boolean accessEdit = statement.getPlan().getCommand() instanceof AccessEdit;
         stagedOnlyAccessEdits &= accessEdit;
         stagedAccessEdit |= accessEdit;
-        disableCatchUpForSettings(statement);
+        disableCatchUpForSettings(statement.getPlan());
         try {
             boolean combinable =
                     endsTransaction && workspace == null && !statement.isBatch() && isCombinable(List.of(statement));
@@ -303,7 +292,7 @@ public final class Transaction {
                             || !log.isEnabled()
                             || sharesSnapshotWithWrites(endsTransaction));
             // The run may have bound another plan.
-            disableCatchUpForSettings(statement);
+            disableCatchUpForSettings(statement.getPlan());
             roleChecks.putIfAbsent(describeAccess(statement.getPlan()), statement.getRoleCheck());
             log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
             if (!endsTransaction) {
@@ -324,6 +313,29 @@ public final class Transaction {
         }
         if (++writeCount > MAX_PREFETCHED_STATEMENT_COUNT) {
             statement.releaseRows();
+        }
+        limitRetainedRows();
+    }
+
+    /** Runs {@code statement} on a confirmed head, unless the snapshot is fixed, and keeps its locks. */
+    public void stageLocks(LockingStatement statement) {
+        DatabaseSnapshot _ = takeSnapshot(true);
+        try {
+            long startNanos = System.nanoTime();
+            workspace = statement.runStatement(getWorkspace());
+            BoundPlan plan = statement.getPlan();
+            stagedOnlyAccessEdits = false;
+            pinIsReferenced = true;
+            disableCatchUpForSettings(plan);
+            roleChecks.putIfAbsent(describeAccess(plan), statement.getScope()::checkCurrentRoles);
+            log.addLocks(statement, getBase(), inBlock, System.nanoTime() - startNanos);
+            log.accountStatement(plan, statement.getScope(), 0);
+        } finally {
+            recordReads(statement.getPlan());
+            reservation = statement.getReservation().transferTo(reservation);
+        }
+        if (++writeCount > MAX_PREFETCHED_STATEMENT_COUNT) {
+            statement.releaseSnapshot();
         }
         limitRetainedRows();
     }
@@ -383,6 +395,9 @@ public final class Transaction {
     }
 
     private static List<?> describeAccess(BoundPlan plan) {
+        if (plan.getCommand() instanceof Command.LockingQuery query) {
+            return List.of(query.tables(), plan.getBoundStatement().scannedRelations());
+        }
         return plan.getCommand() instanceof Write write
                 ? List.of(
                         write.kind(),
@@ -393,8 +408,8 @@ public final class Transaction {
     }
 
     /** Later statements keep the settings with which they started, so another run could not pass a new value to them. */
-    private void disableCatchUpForSettings(WriteStatement statement) {
-        if (statement.getPlan().getQueries().changesSettings()) {
+    private void disableCatchUpForSettings(BoundPlan plan) {
+        if (plan.getQueries().changesSettings()) {
             disableCatchUp("called set_config in a write");
         }
     }

@@ -7,7 +7,7 @@ import io.wharf.data.ValueSizes;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.statement.BoundPlan;
-import io.wharf.engine.write.LoggedQuery;
+import io.wharf.engine.write.LockingStatement;
 import io.wharf.engine.write.LoggedStatement;
 import io.wharf.engine.write.LoggedWrite;
 import io.wharf.engine.write.StatementScope;
@@ -64,10 +64,14 @@ final class TransactionLog {
 
     private final List<LoggedStatement> statements = new ArrayList<>(0);
     private final List<WriteStatement> writes = new ArrayList<>(0);
+
+    /** The SELECT FOR UPDATE statements that ran in a transaction block. */
+    private final List<LockingStatement> blockLocks = new ArrayList<>(0);
     /** The committed catalog under which all statements were bound, or null if there were several. */
     private @Nullable SchemaCatalog catalog;
 
     private @Nullable String disabledReason;
+    private boolean hasLocks;
     private long runNanos;
     private long catchUpNanos;
     /** It does not count toward the timeout, since one round may build an index of the whole target. */
@@ -117,8 +121,17 @@ final class TransactionLog {
         }
     }
 
-    void addQuery(LoggedQuery query, DatabaseState base) {
-        if (writes.isEmpty() && statements.size() == MAX_LEADING_QUERY_COUNT) {
+    void addLocks(LockingStatement statement, DatabaseState base, boolean inBlock, long durationNanos) {
+        runNanos += durationNanos;
+        hasLocks = true;
+        addQuery(statement, base);
+        if (isEnabled() && inBlock) {
+            blockLocks.add(statement);
+        }
+    }
+
+    void addQuery(LoggedStatement query, DatabaseState base) {
+        if (writes.isEmpty() && !hasLocks && statements.size() == MAX_LEADING_QUERY_COUNT) {
             disableLog("has over %d queries before its first write".formatted(MAX_LEADING_QUERY_COUNT));
         } else if (statements.size() - writes.size() == MAX_QUERY_COUNT) {
             disableLog("has over %d queries".formatted(MAX_QUERY_COUNT));
@@ -175,6 +188,7 @@ final class TransactionLog {
             writes.forEach(statement -> statement.getReservation().releaseAll());
             statements.forEach(LoggedStatement::releaseSnapshot);
             writes.clear();
+            blockLocks.clear();
             statements.clear();
         }
     }
@@ -208,7 +222,8 @@ final class TransactionLog {
                     .formatted(disabledReason));
         }
         if (statements.stream()
-                .anyMatch(statement -> statement instanceof LoggedWrite write && !write.canCatchUp(newer))) {
+                        .anyMatch(statement -> statement instanceof LoggedWrite write && !write.canCatchUp(newer))
+                || blockLocks.stream().anyMatch(locks -> !locks.canCatchUp(newer))) {
             throw conflict.withHint(
                     "Another transaction changed a row that this one updates or deletes by key. Retry the transaction.");
         }

@@ -97,10 +97,11 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
 
     /** {@code workspace} has the snapshot on which the result is valid. */
     public void recordVersions(Workspace workspace) {
-        tableVersions = findVersions(workspace);
+        tableVersions = findVersions(plan, workspace);
     }
 
-    private @Nullable List<TableVersion> findVersions(Workspace workspace) {
+    /** Returns the versions of the tables that {@code plan} reads, or null if {@code workspace} changes one of them. */
+    static @Nullable List<TableVersion> findVersions(BoundPlan plan, Workspace workspace) {
         Set<Long> tableIds = plan.getBoundStatement().readTableIds();
         return tableIds.stream().anyMatch(workspace::changesTable)
                 ? null
@@ -134,7 +135,7 @@ public final class LoggedQuery implements LoggedStatement, RowStream {
         }
         boolean hasUntracedChange = change == null
                 && snapshot == null
-                && (tableVersions == null || !tableVersions.equals(findVersions(before)));
+                && (tableVersions == null || !tableVersions.equals(findVersions(plan, before)));
         recordVersions(before);
         if (change == null) {
             change = new SnapshotChange(

@@ -139,7 +139,7 @@ public record ComputeNode(
                 commits,
                 executor,
                 writeSplitter,
-                EngineOptions.createDefault(address.nodeId(), address.groupName())));
+                EngineOptions.createDefault(address.nodeId(), address.groupName(), cacheDirectory)));
 
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();

@@ -11,7 +11,6 @@ public sealed interface StatementSyntax
                 SchemaSyntax,
                 StatementSyntax.UtilityStatement,
                 StatementSyntax.LockingQuery,
-                StatementSyntax.RowLock,
                 StatementSyntax.ExplainStatement,
                 StatementSyntax.CopyStatement,
                 StatementSyntax.ExecuteStatement,
@@ -21,9 +20,6 @@ public sealed interface StatementSyntax
 
     /** {@code query FOR UPDATE OF tables}. The body of {@code query} is a SELECT. */
     record LockingQuery(QuerySyntax query, List<TableSyntax.NamedTable> tables) implements StatementSyntax {}
-
-    /** The write that marks the rows of {@code table} that {@code source} selects. */
-    record RowLock(LockingQuery source, TableSyntax.NamedTable table) implements StatementSyntax {}
 
     record ExplainStatement(StatementSyntax statement, boolean analyze) implements StatementSyntax {}
 

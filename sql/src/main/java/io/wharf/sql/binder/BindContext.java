@@ -8,6 +8,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.SourcePositions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -54,6 +55,7 @@ final class BindContext {
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
+    private final IdentityHashMap<TableSyntax, Plan.TableScan> lockedScans = new IdentityHashMap<>(0);
     private final RepeatedSubqueries repeatedSubqueries = new RepeatedSubqueries();
     private final ZonedLiterals zonedLiterals;
     private @Nullable String source;
@@ -108,6 +110,11 @@ final class BindContext {
     /** Returns the mutable map from each bound subquery to the name of its first column. */
     IdentityHashMap<QuerySyntax, String> getSubqueryNames() {
         return subqueryNames;
+    }
+
+    /** Returns the mutable map from each FROM item that FOR UPDATE locks to its scan. */
+    IdentityHashMap<TableSyntax, Plan.TableScan> getLockedScans() {
+        return lockedScans;
     }
 
     TextForms getTextForms() {

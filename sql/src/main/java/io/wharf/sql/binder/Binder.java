@@ -46,8 +46,7 @@ public final class Binder {
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {
         return switch (syntax) {
             case QuerySyntax query -> bindQuery(context, query);
-            case StatementSyntax.LockingQuery query -> new RowLockBinder(context, query).bindQuery();
-            case StatementSyntax.RowLock lock -> new RowLockBinder(context, lock.source()).bindLock(lock.table());
+            case StatementSyntax.LockingQuery query -> RowLockBinder.bindLockingQuery(context, query);
             case WriteSyntax write -> WriteBinder.bindWrite(context, write);
             case StatementSyntax.UtilityStatement utility -> utility.command();
             case StatementSyntax.CopyStatement copy -> new CopyBinder(context, copy).bindCopy();

@@ -125,7 +125,9 @@ final class FromBinder {
         }
         RelationResolver relations = context.getRelations();
         RelationDefinition relation = relations.resolveScanned(name);
+        Plan lockedScan = context.getLockedScans().get(table);
         BoundQuery scan = switch (relation) {
+            case TableDefinition _ when lockedScan != null -> BoundQuery.of(lockedScan, List.of());
             case TableDefinition definition ->
                 BoundQuery.of(
                         SystemCatalog.isSystemSchema(definition.schemaName())

@@ -2,6 +2,7 @@ package io.wharf.sql.command;
 
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command
         permits AccessEdit,
                 Command.Query,
+                Command.LockingQuery,
                 Write,
                 Command.ChangeSchema,
                 Command.CreateTableAs,
@@ -23,6 +25,12 @@ public sealed interface Command
                 Command.Utility {
     /** {@code columns} describes the outputs of {@code plan}, in order. */
     record Query(Plan plan, List<ResultColumn> columns) implements Command {}
+
+    /**
+     * SELECT FOR UPDATE. The outputs of {@code plan} are {@code columns}, and then a row address for each of {@code tables},
+     * which is NULL where an outer join has no row. A self-join repeats its table.
+     */
+    record LockingQuery(Plan plan, List<ResultColumn> columns, List<TableDefinition> tables) implements Command {}
 
     /** DDL. It holds new relation ids, so it is bound anew for each execution. {@code notices} go to the client. */
     record ChangeSchema(String commandTag, List<SchemaChange> changes, List<String> notices) implements Command {}

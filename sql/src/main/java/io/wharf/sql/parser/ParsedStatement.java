@@ -16,14 +16,4 @@ public record ParsedStatement(
     public Command.@Nullable Utility findUtility() {
         return syntax instanceof StatementSyntax.UtilityStatement(Command.Utility utility) ? utility : null;
     }
-
-    /** Returns the writes that precede the statement if it is a query with FOR UPDATE. */
-    public List<ParsedStatement> listRowLocks() {
-        return syntax instanceof StatementSyntax.LockingQuery query
-                ? query.tables().stream()
-                        .map(table -> new ParsedStatement(
-                                new StatementSyntax.RowLock(query, table), source, startOffset, endOffset, List.of()))
-                        .toList()
-                : List.of();
-    }
 }
