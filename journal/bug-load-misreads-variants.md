@@ -13,8 +13,10 @@ Found by model-run testers of clients and of earlier fixes. Each load exited wit
 
 Rejected: applying `--decimal-mark comma` to directory names. Programs write `rate=1.125` whatever their files contain, and it would become 1125.
 
-Limit: a line above the header with one text value, or only text with a space after each comma, cannot be told from a title. It is skipped and counted in the command's output.
-Refusing these lines would refuse `Sales report,,`, which is how spreadsheets write a title. `LoadExactnessTest.refusesRowThatResemblesATitle` is expected to fail.
+A line above the header with one text value, or only text with a space after each comma, cannot be told from a title by its form, and was at first
+skipped. Refusing all such lines would refuse `Sales report,,`, which is how spreadsheets write a title. The rule is now whether the table could
+store the line: it has every field, each fits its type, and no NOT NULL column is empty. A spreadsheet's title fails that test on a table with a key,
+and is usually followed by an empty row, which also marks it as a title. Every skipped title is printed.
 
 Cost: a title that is also a valid row, such as `Report,Sales` above two text columns, is refused, and so is `rate=1.125` without the option.
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.data.SqlType;
@@ -52,7 +51,7 @@ class LoadExactnessTest {
         Programs.Result result = loadFile("a text, b text", "Title\na,b\nx,y\n\"\",\"\"\n ,\n,\n  \n".getBytes(UTF_8));
         assertThat(cluster.runPsql("etl-0", "SELECT length(a), length(b) FROM target ORDER BY a"))
                 .isEqualTo("0|0\n1|\n1|1\n");
-        assertThat(result.errors()).contains("Skipped 3 title lines and empty rows");
+        assertThat(result.errors()).contains("Skipped 3 title lines and empty rows", "line 1: Title");
     }
 
     @ParameterizedTest
@@ -69,9 +68,15 @@ class LoadExactnessTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"Ann,\na,b\nCid,Oslo\n", "Ann, Rome\na,b\nCid,Oslo\n"})
-    @KnownIssue(failurePattern = "expected: 1\\s+but was: 0")
     void refusesRowThatResemblesATitle(String content) throws Exception {
         assertRefused(loadFile("a text, b text", content.getBytes(UTF_8)), "line 1 is a row of data");
+    }
+
+    @Test
+    void skipsTitleThatLacksARequiredValue() throws Exception {
+        Programs.Result result = loadFile("a text, id int PRIMARY KEY", "Sales,\na,id\nAnn,1\n".getBytes(UTF_8));
+        assertThat(result.getCheckedOutput()).contains("Loaded 1 rows");
+        assertThat(result.errors()).contains("line 1: Sales,");
     }
 
     @ParameterizedTest

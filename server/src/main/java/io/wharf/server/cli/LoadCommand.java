@@ -92,6 +92,7 @@ final class LoadCommand implements Callable<Integer> {
             System.out.printf("Loaded %,d rows into %s.%n", rowCount, table);
             if (loader.getSkippedRowCount() > 0) {
                 System.err.printf("Skipped %,d title lines and empty rows.%n", loader.getSkippedRowCount());
+                loader.getSkippedTitles().forEach(title -> System.err.println("  " + title));
             }
             return 0;
         }

@@ -137,7 +137,11 @@ final class CsvFile implements InputFile {
     }
 
     long getSkippedRowCount() {
-        return header.countTitleLines() + emptyRowCount;
+        return header.precedingLines().size() + emptyRowCount;
+    }
+
+    List<String> describeTitleLines() {
+        return header.describeTitleLines();
     }
 
     private DecimalPointCheck createPointCheck(ResultColumn column) {

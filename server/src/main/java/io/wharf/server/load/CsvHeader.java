@@ -10,18 +10,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The record near the start of a CSV file that names the most columns of the table.
  *
  * @param endLineNumber the number of the header's last line; a quoted name may contain line breaks
  * @param padded whether a space follows each delimiter, so that the spaces around all fields are padding
+ * @param fieldCount the number of fields, including the empty ones after the last name
+ * @param precedingLines the lines above the record
  */
-record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String> names) {
+record CsvHeader(
+        int endLineNumber,
+        char delimiter,
+        boolean padded,
+        List<String> names,
+        int fieldCount,
+        List<String> precedingLines) {
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
     private static final int MAX_LINE_NUMBER = 20;
     private static final int SEARCH_LENGTH = 1 << 17;
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final CharMatcher EMPTY_ROW = CharMatcher.anyOf(",;|\"").or(CharMatcher.whitespace());
 
     /** Within an unquoted field, this shows that the record has another delimiter. */
     private static final Pattern OPENING_QUOTE = Pattern.compile("(^|[,;\t|]) *\"");
@@ -30,14 +40,15 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
     static CsvHeader readHeader(BufferedReader reader, TargetTable table) throws IOException {
         List<String> lines =
                 peekText(reader).replace(BYTE_ORDER_MARK, "").lines().toList();
-        CsvHeader best = new CsvHeader(0, ',', false, List.of());
+        CsvHeader best = new CsvHeader(0, ',', false, List.of(), 0, List.of());
         List<CsvHeader> records = new ArrayList<>();
         int lineIndex = 0;
         while (lineIndex < Math.min(lines.size(), MAX_LINE_NUMBER)) {
             String text = String.join("\n", lines.subList(lineIndex, lines.size()));
             int nextLineIndex = lineIndex + 1;
             for (char delimiter : DELIMITERS) {
-                CsvHeader candidate = parseRecord(text, lineIndex, delimiter).orElse(best);
+                CsvHeader candidate = parseRecord(text, lines.subList(0, lineIndex), delimiter)
+                        .orElse(best);
                 records.add(candidate);
                 nextLineIndex = Math.max(nextLineIndex, candidate.endLineNumber);
                 if (candidate.countMatches(table) > best.countMatches(table)) {
@@ -60,8 +71,12 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
         return best;
     }
 
-    int countTitleLines() {
-        return endLineNumber - 1 - CharMatcher.is('\n').countIn(String.join("", names));
+    /** Returns the number and text of each line above the header that is not an empty row. */
+    List<String> describeTitleLines() {
+        return IntStream.range(0, precedingLines.size())
+                .filter(index -> !EMPTY_ROW.matchesAllOf(precedingLines.get(index)))
+                .mapToObj(index -> "line " + (index + 1) + ": " + precedingLines.get(index))
+                .toList();
     }
 
     /** Throws if one of {@code records} above this header is a row of data, by its values or by a header of its own. */
@@ -71,13 +86,15 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
             if (record.endLineNumber >= endLineNumber || record.names.isEmpty()) {
                 continue;
             }
-            if (TitleLines.isDataRow(record, lines.get(record.endLineNumber - 1), this, table)
+            boolean isSeparated =
+                    precedingLines.stream().skip(record.endLineNumber).anyMatch(EMPTY_ROW::matchesAllOf);
+            if (TitleLines.isDataRow(record, lines.get(record.endLineNumber - 1), isSeparated, this, table)
                     || earlierHeaders.stream()
                             .anyMatch(header -> header.endLineNumber < record.endLineNumber
                                     && header.delimiter == record.delimiter
                                     && (header.names.size() > 1 || record.names.size() == 1))) {
                 throw new UsageException(
-                        "line %d is a row of data, but is above the header in line %d; remove it, or split the file before line %d"
+                        "line %d is a row of data, or a title that fits the columns, and is above the header in line %d; remove it, or split the file before line %d"
                                 .formatted(record.endLineNumber, endLineNumber, endLineNumber));
             }
             if (record.countMatches(table) >= Math.min(2, record.names.size())) {
@@ -105,7 +122,7 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
     }
 
     /** Returns the first record of {@code text}, or empty if its quotes are invalid with {@code delimiter}. */
-    private static Optional<CsvHeader> parseRecord(String text, int lineIndex, char delimiter) {
+    private static Optional<CsvHeader> parseRecord(String text, List<String> precedingLines, char delimiter) {
         Matcher field = Pattern.compile(
                         "\\G(?: *+\"(?<quoted>(?:[^\"]++|\"\")*+)\" *+|(?<plain>[^#\n]*+))(?<end>[#\n]|\\z)"
                                 .replace('#', delimiter))
@@ -127,8 +144,13 @@ record CsvHeader(int endLineNumber, char delimiter, boolean padded, List<String>
                         .toList()
                         .reversed();
                 int lineCount = (int) text.substring(0, field.end()).lines().count();
-                return Optional.of(
-                        new CsvHeader(lineIndex + lineCount, delimiter, padded && usedNames.size() > 1, usedNames));
+                return Optional.of(new CsvHeader(
+                        precedingLines.size() + lineCount,
+                        delimiter,
+                        padded && usedNames.size() > 1,
+                        usedNames,
+                        names.size(),
+                        precedingLines));
             }
         }
         return Optional.empty();

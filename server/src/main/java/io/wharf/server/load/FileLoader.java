@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +43,7 @@ public final class FileLoader {
     private final TargetTable table;
     private final CsvDialect dialect;
     private final TimeOptions timeOptions;
+    private final List<String> skippedTitles = new ArrayList<>();
     private long skippedRowCount;
 
     public FileLoader(
@@ -73,13 +75,21 @@ public final class FileLoader {
         return skippedRowCount;
     }
 
+    /** Returns the file, number and text of each title line in the loaded files. */
+    public List<String> getSkippedTitles() {
+        return skippedTitles;
+    }
+
     private long loadFile(SourceFile source, ParquetWorkspace workspace, DoubleConsumer progressListener) {
         Path path = source.path();
         try (BufferedInputStream input = new BufferedInputStream(new FileInputStream(path.toFile()));
                 InputFile file = openFile(path, input, workspace)) {
             long rowCount = copyRows(
                     new PartitionedFile(file, source, table, dialect, timeOptions.timeZone()), progressListener);
-            skippedRowCount += file instanceof CsvFile csvFile ? csvFile.getSkippedRowCount() : 0;
+            if (file instanceof CsvFile csvFile) {
+                skippedRowCount += csvFile.getSkippedRowCount();
+                csvFile.describeTitleLines().forEach(line -> skippedTitles.add(path + ", " + line));
+            }
             return rowCount;
         } catch (UsageException | WharfException | IOException exception) {
             throw new UsageException(

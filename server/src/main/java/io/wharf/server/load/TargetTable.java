@@ -6,12 +6,15 @@ import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -20,9 +23,11 @@ import java.util.regex.Pattern;
  *
  * @param name SQL text: one or two identifiers, optionally quoted
  * @param columns of their types, only numeric has its modifiers
+ * @param requiredColumnNames the columns that are NOT NULL
  * @param skippedFieldNames the columns of files that are not loaded
  */
-record TargetTable(String name, List<ResultColumn> columns, List<String> skippedFieldNames) {
+record TargetTable(
+        String name, List<ResultColumn> columns, Set<String> requiredColumnNames, List<String> skippedFieldNames) {
     private static final Pattern QUALIFIED_NAME =
             Pattern.compile("#(\\.#)?".replace("#", "([\\p{L}_][\\p{L}\\d_$]*|(\"[^\"]+\")+)"));
 
@@ -33,7 +38,14 @@ record TargetTable(String name, List<ResultColumn> columns, List<String> skipped
         }
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery("SELECT * FROM " + name + " LIMIT 0")) {
-            return new TargetTable(name, ResultSets.readColumns(rows), skippedFieldNames);
+            List<ResultColumn> columns = ResultSets.readColumns(rows);
+            Set<String> requiredColumnNames = new HashSet<>();
+            for (int index = 0; index < columns.size(); index++) {
+                if (rows.getMetaData().isNullable(index + 1) == ResultSetMetaData.columnNoNulls) {
+                    requiredColumnNames.add(columns.get(index).name());
+                }
+            }
+            return new TargetTable(name, columns, requiredColumnNames, skippedFieldNames);
         }
     }
 

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -29,16 +30,20 @@ final class TitleLines {
     /** A number with any separators, sign or currency symbol. */
     private static final Pattern FORMATTED_NUMBER =
             Pattern.compile("[-+−(.,\\p{Sc}\\h]*+\\d[\\d.,'’\\h]*+([eE][-+]?\\d++)?[-)%\\p{Sc}]*+");
+    /** A comment, or a spreadsheet's declaration of the delimiter. */
+    private static final Pattern DIRECTIVE = Pattern.compile("# .*|sep=.");
 
     private TitleLines() {}
 
-    /** Returns whether {@code record}, which ends with {@code lastLine} and is above {@code header}, is not a title. */
-    static boolean isDataRow(CsvHeader record, String lastLine, CsvHeader header, TargetTable table) {
+    /**
+     * Returns whether {@code record}, which ends with {@code lastLine} and is above {@code header}, may be a row of data.
+     *
+     * @param isSeparated whether an empty row lies between the record and the header, as it does below a block of titles
+     */
+    static boolean isDataRow(
+            CsvHeader record, String lastLine, boolean isSeparated, CsvHeader header, TargetTable table) {
         List<String> fields = record.names();
         int columnCount = header.names().size();
-        if (fields.getFirst().endsWith(":")) {
-            return false;
-        }
         List<FieldMatch> matches = IntStream.range(0, Math.min(fields.size(), columnCount))
                 .mapToObj(index -> matchField(
                         fields.get(index),
@@ -49,6 +54,15 @@ final class TitleLines {
                 .toList();
         int validCount = Collections.frequency(matches, FieldMatch.VALID);
         int invalidCount = Collections.frequency(matches, FieldMatch.INVALID);
+        if (!isSeparated
+                && invalidCount == 0
+                && hasFieldsOfRow(record, header, table)
+                && !DIRECTIVE.matcher(lastLine).matches()) {
+            return true;
+        }
+        if (fields.getFirst().endsWith(":")) {
+            return false;
+        }
         // In a sentence, a space follows each comma.
         boolean isSentence = record.padded() && !header.padded();
         boolean endsWithEmptyField =
@@ -66,6 +80,20 @@ final class TitleLines {
             return matches.getFirst() != FieldMatch.INVALID || validCount > invalidCount;
         }
         return invalidCount == 0 && Collections.frequency(matches, FieldMatch.TEXT) > 1 && !lastLine.startsWith("# ");
+    }
+
+    /** Returns whether {@code record} has a field for each name of {@code header}, and a value for each NOT NULL column. */
+    private static boolean hasFieldsOfRow(CsvHeader record, CsvHeader header, TargetTable table) {
+        List<String> fields = record.names();
+        return record.delimiter() == header.delimiter()
+                && record.fieldCount() >= header.names().size()
+                && fields.size() <= header.names().size()
+                && IntStream.range(0, header.names().size())
+                        .filter(index ->
+                                index >= fields.size() || fields.get(index).isBlank())
+                        .mapToObj(index -> table.findColumn(header.names().get(index)))
+                        .flatMap(Optional::stream)
+                        .noneMatch(column -> table.requiredColumnNames().contains(column.name()));
     }
 
     private static FieldMatch matchField(String field, SqlType type, boolean isCompleteRecord) {

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,7 @@ class CsvAmbiguityTest {
                     new ResultColumn("token", SqlType.of(TypeKind.UUID)),
                     new ResultColumn("duration", SqlType.of(TypeKind.INTERVAL)),
                     new ResultColumn("paid", SqlType.BOOLEAN)),
+            Set.of("id", "last_name"),
             List.of());
     private static final CsvDialect DIALECT = new CsvDialect(UTF_8, null, CsvDialect.DecimalMark.COMMA);
 
@@ -45,6 +47,12 @@ class CsvAmbiguityTest {
                 "Ann,$5\nfirst_name,cost",
                 "Ann,Lee\nfirst_name,last_name",
                 "Ann,Lee,\nfirst_name,last_name,cost",
+                "Ann,\nfirst_name,city",
+                "Ann,,\nfirst_name,cost,paid",
+                ",Oslo\nfirst_name,city",
+                "Ann, Rome\nfirst_name,city",
+                "Re:,Rome\nfirst_name,city",
+                "Ann\nfirst_name",
                 "1,,\nid,city,cost",
                 "Ann,N/A,1\nfirst_name,cost,id",
                 "1,Oslo\nid,city,cost",
@@ -64,10 +72,10 @@ class CsvAmbiguityTest {
                 "2024 report,,",
                 "sep=,",
                 "Sales | 2024",
-                "Exported by Ann, Monday, 3 March",
-                "Sales report, March 3, 2024",
+                "Exported by Ann, Monday, 3 March\n",
+                "Sales report, March 3, 2024\n",
                 "Exported,2024-01-02",
-                "Exported:,2024-01-02,",
+                "Exported:,2024-01-02,\n,,",
                 "# Exported: 2024-01-02 10:00\n# Source: Oslo"
             })
     void skipsTitle(String title) throws IOException {
@@ -78,6 +86,18 @@ class CsvAmbiguityTest {
                 "first_name,last_name,city\nAnn,Lee,city")) {
             assertThat(countRows(title + "\n" + content)).as(content).isOne();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Sales report,\n,\nfirst_name,city\nAnn,Oslo",
+                "Exported by Ann, Monday, 3 March\ncity,cost,id\nOslo,1,2",
+                "Sales report, March 3, 2024\ncity,cost,id\nOslo,1,2",
+                "Exported:,2024-01-02,\ncity,cost,id\nOslo,1,2"
+            })
+    void skipsTitleThatIsSeparatedOrCannotBeStored(String content) throws IOException {
+        assertThat(countRows(content)).isOne();
     }
 
     @ParameterizedTest

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ class CsvFileTest {
                     new ResultColumn("day", SqlType.TIMESTAMP),
                     new ResultColumn("count", SqlType.BIGINT),
                     new ResultColumn("paid", SqlType.BOOLEAN)),
+            Set.of(),
             List.of("internal remarks"));
     private static final CsvDialect UNSTATED = new CsvDialect(StandardCharsets.UTF_8, null, null);
 
@@ -106,7 +108,9 @@ class CsvFileTest {
                         (int) quotedName.lines().count(),
                         ',',
                         false,
-                        List.of("city_name", quotedName.replace("\"\"", "\""))));
+                        List.of("city_name", quotedName.replace("\"\"", "\"")),
+                        2,
+                        List.of()));
     }
 
     @Test

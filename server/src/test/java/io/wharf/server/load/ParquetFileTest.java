@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,7 +150,7 @@ class ParquetFileTest {
                 .getColumnNames().stream()
                         .filter(name -> !name.equals(columnName))
                         .toList();
-        TargetTable table = new TargetTable("t", List.of(new ResultColumn(columnName, type)), otherNames);
+        TargetTable table = new TargetTable("t", List.of(new ResultColumn(columnName, type)), Set.of(), otherNames);
         try (ParquetFile input = new ParquetFile(
                 path,
                 table,
