@@ -27,7 +27,7 @@ class PostgresWorkloadsTest {
                         + " --after-seconds 1 --bursts 1 --closed-loop-seconds 1 --other-databases 1",
                 "mixed --rows 40000 --merge-rows 5000 --multiple 0.05 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 3 --bursts 0 --closed-loop-seconds 1 --other-databases 0",
-                "mixed --uuid-keys --rows 20000 --merge-rows 5000 --multiple 0.1 --connections 20 --warmup-seconds 1 --before-seconds 1"
+                "mixed --searches --uuid-keys --rows 20000 --merge-rows 5000 --multiple 0.1 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 1 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
                 "merge --rows 20000 --merge-rows 10000 --duckdb",
                 "copy --rows 20000",

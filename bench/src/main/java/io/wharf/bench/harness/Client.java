@@ -138,6 +138,22 @@ public final class Client implements AutoCloseable {
         });
     }
 
+    /** Sends the statements of {@code sql} unnamed and as one transaction, and returns the sum of their row counts. */
+    public long executeUnnamedUpdates(String sql, List<?> parameters) throws SQLException {
+        return sendRequest(connection -> {
+            try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
+                statement.unwrap(BaseStatement.class).setPrepareThreshold(0);
+                statement.execute();
+                long rowCount = 0;
+                while (statement.getLargeUpdateCount() >= 0) {
+                    rowCount += statement.getLargeUpdateCount();
+                    statement.getMoreResults();
+                }
+                return rowCount;
+            }
+        });
+    }
+
     /** Skips pgjdbc's parser, which costs more CPU than the generation of a large INSERT. */
     private static long executeUnparsed(Connection connection, String sql) throws SQLException {
         try (BaseStatement statement = connection.createStatement().unwrap(BaseStatement.class)) {

@@ -33,6 +33,15 @@ public final class Findings {
         addExample("failure: " + source, message);
     }
 
+    /** Adds the checked and wrong answers of {@code other}, and its examples if an answer was wrong. */
+    public void addAnswers(Findings other) {
+        checkedCount.add(other.checkedCount.sum());
+        wrongCount.add(other.wrongCount.sum());
+        if (other.wrongCount.sum() > 0) {
+            other.examples.forEach(this::addExample);
+        }
+    }
+
     public boolean isClean() {
         return wrongCount.sum() == 0 && failureCount.sum() == 0;
     }

@@ -9,9 +9,12 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -24,6 +27,7 @@ public final class Target {
 
     private final boolean postgres;
     private final Map<Group, List<String>> addresses;
+    private final Map<String, ProcessHandle> localProcesses = new TreeMap<>();
     private final Properties properties = new Properties();
     private final AtomicInteger connectionCount = new AtomicInteger();
     /** Keeps thousands of clients that start together within the server's accept queue. */
@@ -51,7 +55,7 @@ public final class Target {
             throw new IOException(file + " does not exist; run wharf cluster start first");
         }
         JsonNode cluster = new ObjectMapper().readTree(file.toFile());
-        return new Target(
+        Target target = new Target(
                 false,
                 group -> cluster.path("nodes")
                         .valueStream()
@@ -61,6 +65,28 @@ public final class Target {
                         .toList(),
                 cluster.path("user").asText(),
                 cluster.path("password").asText());
+        for (JsonNode node : cluster.path("nodes")) {
+            if (node.path("pid").isNumber()
+                    && node.path("host").asText("127.0.0.1").startsWith("127.")) {
+                ProcessHandle.of(node.path("pid").asLong())
+                        .ifPresent(process ->
+                                target.localProcesses.put(node.path("id").asText(), process));
+            }
+        }
+        return target;
+    }
+
+    /** Returns, by node id, the processes on this machine that the cluster file names. */
+    Map<String, ProcessHandle> getLocalProcesses() {
+        return localProcesses;
+    }
+
+    /** Returns the time since the first of the nodes on this machine started. */
+    public Optional<Duration> findUptime() {
+        return localProcesses.values().stream()
+                .flatMap(process -> process.info().startInstant().stream())
+                .min(Instant::compareTo)
+                .map(startTime -> Duration.between(startTime, Instant.now()));
     }
 
     public boolean isPostgres() {

@@ -47,9 +47,15 @@ public final class DashboardLoad {
     private volatile long stalenessEndTime = Clock.NEVER;
 
     public DashboardLoad(
-            Run run, String database, TableModel model, HotKeys hotKeys, int connectionCount, int reachedRowCount) {
+            Run run,
+            String database,
+            TableModel model,
+            HotKeys hotKeys,
+            int connectionCount,
+            int reachedRowCount,
+            boolean searchesHistory) {
         this.run = run;
-        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount);
+        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount, searchesHistory);
         this.checker = new AnswerChecker(model);
         this.checks = new CheckQueue(model, run.findings());
         this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);

@@ -51,7 +51,7 @@ final class DashboardQueries {
         }
     }
 
-    /** @param weight the percentage of the queries that have this shape */
+    /** @param weight the relative frequency of this shape */
     record Template(Shape shape, int weight, Function<SplittableRandom, Query> createQuery) {}
 
     private static final int MINUTE = 60 * Dataset.ROWS_PER_SECOND;
@@ -66,7 +66,7 @@ final class DashboardQueries {
     private final List<Template> weightedTemplates;
 
     /** Lookups and past windows reach {@code reachedRowCount} rows into the history. */
-    DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount) {
+    DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount, boolean searchesHistory) {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.model = model;
         this.windows = new Windows(model);
@@ -85,8 +85,10 @@ final class DashboardQueries {
                                 .toArray())));
         List<Template> windowTemplates =
                 model.getDataset().isRealistic() ? new WindowQueries(windows).listTemplates() : listBaselineWindows();
-        this.templates =
-                Stream.concat(lookups.stream(), windowTemplates.stream()).toList();
+        List<Template> searches = searchesHistory ? new HistorySearches(model, windows).listTemplates() : List.of();
+        this.templates = Stream.of(lookups, windowTemplates, searches)
+                .flatMap(List::stream)
+                .toList();
         this.weightedTemplates = templates.stream()
                 .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
                 .toList();

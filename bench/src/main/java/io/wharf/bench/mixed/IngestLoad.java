@@ -14,7 +14,6 @@ import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Hashing;
-import io.wharf.bench.shipments.RowText;
 import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.ShipmentTables;
 import java.util.ArrayList;
@@ -23,7 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Commits of 500 rows: 40% COPY, 40% INSERT with literals, and 20% upserts of hot keys with bound parameters. */
+/** Commits of 500 rows: 40% COPY, 40% INSERT, and 20% upserts of hot keys with bound parameters. */
 public final class IngestLoad {
     private record UpsertStatement(UpsertForm form, String sql) {}
 
@@ -40,6 +39,7 @@ public final class IngestLoad {
     private final TableModel model;
     private final HotKeys hotKeys;
     private final List<String> columnTypes;
+    private final List<InsertForm> insertForms;
     private final List<UpsertStatement> upsertStatements;
     private final List<Client> insertClients;
     private final List<Client> upsertClients;
@@ -52,6 +52,7 @@ public final class IngestLoad {
         this.model = model;
         this.hotKeys = hotKeys;
         this.columnTypes = ShipmentTables.listColumnTypes(model.getDataset());
+        this.insertForms = InsertForm.listForms(model.getDataset());
         this.upsertStatements = (model.getDataset().isRealistic()
                         ? Stream.of(UpsertForm.values())
                         : Stream.of(UpsertForm.VALUES))
@@ -90,21 +91,9 @@ public final class IngestLoad {
 
     private Request createInsert() {
         TableModel.Batch batch = model.addBatch();
-        if (batch.start() / ROW_COUNT % 2 == 0) {
-            byte[] rows = ShipmentTables.formatRows(model.getDataset(), batch.start(), batch.start() + ROW_COUNT);
-            return createBatchRequest("copy", batch, client -> client.copyRows("shipments", 1, _ -> rows));
-        }
-        RowText values = new RowText(ROW_COUNT);
-        Shipment row = new Shipment(model.getDataset());
-        for (int position = batch.start(); position < batch.start() + ROW_COUNT; position++) {
-            row.moveToRow(position, Dataset.Stage.LOADED);
-            values.appendValuesRow(row);
-        }
-        String sql = "INSERT INTO shipments VALUES " + values;
-        return createBatchRequest("insert", batch, client -> client.executeUpdate(sql, List.of()));
-    }
-
-    private Request createBatchRequest(String shape, TableModel.Batch batch, Commit.Write<Long> write) {
+        InsertForm form = insertForms.get(batch.start() / ROW_COUNT % insertForms.size());
+        Commit.Write<Long> write = form.createWrite(model.getDataset(), batch.start());
+        String shape = form.getShapeName();
         Request request = client -> {
             try {
                 long rowCount = batch.commit().trackInsert(client, write);

@@ -2,12 +2,14 @@ package io.wharf.bench.mixed;
 
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Findings;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.LatencyRecorder;
 import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Report;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.ServerCpu;
 import io.wharf.bench.harness.Tasks;
 import io.wharf.bench.harness.Timeline;
 import io.wharf.bench.harness.WorkloadCommand;
@@ -19,6 +21,7 @@ import io.wharf.bench.shipments.SetupOptions;
 import io.wharf.bench.shipments.ShipmentTables;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,7 @@ public final class MixedCommand extends WorkloadCommand {
     private static final String BURST = "burst";
     private static final String CLOSED_LOOP = "closed loop";
     private static final List<String> SCORED_PHASES = List.of(DURING, AFTER);
+    private static final double MAX_P99_MILLIS = 200;
     private static final Duration BURST_INTERVAL = Duration.ofSeconds(2);
 
     @Mixin
@@ -95,8 +99,20 @@ public final class MixedCommand extends WorkloadCommand {
     @Option(names = "--other-rows", description = "The shipments that each other database holds besides its events.")
     private int otherRowCount;
 
+    @Option(
+            names = "--find-capacity",
+            description =
+                    "Repeat the run, starting at --multiple, to find the highest multiple with every 10 s under 200 ms and no refusal.")
+    private boolean findsCapacity;
+
     @Override
     protected void validateOptions() {
+        requireOption(
+                !(loadOptions.searchesHistory() && datasetOptions.hasRandomKeys()),
+                "--searches and --random-keys exclude each other, because tracking codes would repeat");
+        requireOption(
+                !findsCapacity || (setupOptions.createsTables() && setupOptions.runsWorkload()),
+                "--find-capacity requires --step all");
         requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
         requireOption(loadOptions.isValid(), ReferenceLoad.Options.LIMITS);
         requireOption(
@@ -126,13 +142,41 @@ public final class MixedCommand extends WorkloadCommand {
     @Override
     protected void runWorkload(Run run) throws SQLException {
         run.report().addValue("profile", profile.toString());
+        if (findsCapacity) {
+            run.report()
+                    .addValue(
+                            "capacity_multiple",
+                            CapacitySearch.findCapacity(
+                                    loadOptions.getMultiple(), multiple -> runTrial(run, multiple)));
+        } else {
+            runJob(run);
+        }
+    }
+
+    /** Returns whether the load holds. A trial above the capacity may have failed requests, but no wrong answer. */
+    private boolean runTrial(Run run, double multiple) throws SQLException {
+        loadOptions.setMultiple(multiple);
+        Findings findings = new Findings();
+        Map<String, Headline> headlines =
+                runJob(new Run(run.target(), run.seed(), new Report(), findings, new Timeline(), run.progress()));
+        run.findings().addAnswers(findings);
+        headlines.forEach(
+                (group, headline) -> run.report().addRow("trials", group + " at " + multiple + "x", headline));
+        return findings.isClean()
+                && headlines.values().stream()
+                        .allMatch(headline ->
+                                headline.missCount() == 0 && headline.worstWindowP99Millis() < MAX_P99_MILLIS);
+    }
+
+    /** Returns the headline figures by group. */
+    private Map<String, Headline> runJob(Run run) throws SQLException {
         Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone, profile, uuidKeys);
         ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
         tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
         OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount, otherRowCount);
         otherDatabases.setUpDatabases(setupOptions);
         if (!setupOptions.runsWorkload()) {
-            return;
+            return Map.of();
         }
         int hotKeyCount = Math.min(mergedHotKeyCount, mergeRowCount / 2);
         run.report().addValue("merge_hot_keys", hotKeyCount);
@@ -151,7 +195,9 @@ public final class MixedCommand extends WorkloadCommand {
             List<Load> lightLoads = otherDatabases.startLoads();
             load.startLoads();
             run.report().addValue("merge_start_second", load.getElapsedSeconds() + beforeSeconds);
+            ServerCpu cpu = new ServerCpu(run.target());
             runMergePhases(run, tables, model);
+            load.reportCpu(cpu);
             load.stopDashboards();
             runHarderForms(run, load.getDashboards());
             scans.cancelLoad();
@@ -159,9 +205,11 @@ public final class MixedCommand extends WorkloadCommand {
             load.close();
             load.getDashboards().reportStaleness("dashboards, open loop");
             load.reportWindows();
-            reportLatencies(run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
+            Map<String, Headline> headlines = reportLatencies(
+                    run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
             load.reconcileTable();
             otherDatabases.reconcileShipments();
+            return headlines;
         } finally {
             otherDatabases.closeClients();
         }
@@ -229,7 +277,8 @@ public final class MixedCommand extends WorkloadCommand {
         Load.stopLoads(List.of(load));
     }
 
-    private static void reportLatencies(Run run, List<LatencyRecorder> scored, List<LatencyRecorder> background) {
+    private static Map<String, Headline> reportLatencies(
+            Run run, List<LatencyRecorder> scored, List<LatencyRecorder> background) {
         Report report = run.report();
         List<LatencyRecorder> recorders =
                 Stream.concat(scored.stream(), background.stream()).toList();
@@ -244,16 +293,18 @@ public final class MixedCommand extends WorkloadCommand {
                             ? List.of(BEFORE, DURING, AFTER, BURST, CLOSED_LOOP)
                             : List.of(BEFORE, DURING, AFTER));
         }
+        Map<String, Headline> headlines = new LinkedHashMap<>();
         double worseP99Millis = 0;
         for (LatencyRecorder recorder : scored) {
             LatencyRecorder.Summary summary = recorder.summarizePhases(SCORED_PHASES);
-            report.addRow(
-                    "from_merge_start",
+            headlines.put(
                     recorder.getGroupName(),
                     new Headline(
                             summary.p99Millis(), recorder.findWorstWindowMillis(SCORED_PHASES), summary.missCount()));
             worseP99Millis = Math.max(worseP99Millis, summary.p99Millis());
         }
+        headlines.forEach((group, headline) -> report.addRow("from_merge_start", group, headline));
         report.addValue("worse_p99_millis", worseP99Millis);
+        return headlines;
     }
 }

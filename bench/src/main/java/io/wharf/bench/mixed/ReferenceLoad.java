@@ -1,11 +1,14 @@
 package io.wharf.bench.mixed;
 
 import com.google.common.collect.Lists;
+import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.LatencyRecorder;
 import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Schedule;
+import io.wharf.bench.harness.ServerCpu;
 import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.Reconciliation;
 import io.wharf.bench.model.TableModel;
@@ -37,14 +40,34 @@ public final class ReferenceLoad implements AutoCloseable {
         @Option(names = "--dashboard-rows", description = "How many of the newest rows the dashboards' lookups reach.")
         private int dashboardRowCount = Integer.MAX_VALUE;
 
+        @Option(
+                names = "--searches",
+                description = "Index the table, and also search its whole history by tracking code and by customer.")
+        private boolean searchesHistory;
+
         public boolean isValid() {
             return multiple > 0 && dashboardRowCount > 0 && connectionCount > 0 && warmupSeconds >= 0;
+        }
+
+        double getMultiple() {
+            return multiple;
+        }
+
+        void setMultiple(double multiple) {
+            this.multiple = multiple;
+        }
+
+        boolean searchesHistory() {
+            return searchesHistory;
         }
 
         public int getConnectionCount() {
             return connectionCount;
         }
     }
+
+    /** Each quotient holds all of the node's CPU time. */
+    private record NodeCpu(double cores, double microsPerRow, double microsPerQuery) {}
 
     private static final double ROWS_PER_SECOND = 50_000;
     private static final double QUERIES_PER_SECOND = 2000;
@@ -66,7 +89,8 @@ public final class ReferenceLoad implements AutoCloseable {
     private long endSecond;
 
     /** Opens the connections, and prepares the dashboards' statements. */
-    public ReferenceLoad(Run run, String database, Options options, TableModel model, int mergedHotKeyCount) {
+    public ReferenceLoad(Run run, String database, Options options, TableModel model, int mergedHotKeyCount)
+            throws SQLException {
         this.run = run;
         this.database = database;
         this.options = options;
@@ -74,12 +98,30 @@ public final class ReferenceLoad implements AutoCloseable {
         this.hotKeys = new HotKeys(model.getDataset(), mergedHotKeyCount);
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);
+        if (options.searchesHistory) {
+            createIndexes();
+        }
         run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
         this.ingest = new IngestLoad(run, database, model, hotKeys, options.multiple);
         this.dimensions = model.getDataset().isRealistic() ? new DimensionLoad(run, database) : null;
-        this.dashboards =
-                new DashboardLoad(run, database, model, hotKeys, options.connectionCount, options.dashboardRowCount);
+        this.dashboards = new DashboardLoad(
+                run,
+                database,
+                model,
+                hotKeys,
+                options.connectionCount,
+                options.dashboardRowCount,
+                options.searchesHistory);
         dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
+    }
+
+    private void createIndexes() throws SQLException {
+        run.printProgress("Building the indexes of the searches");
+        long startTime = Clock.getNanos();
+        try (Client client = new Client(run.target(), Group.ETL, database)) {
+            client.executeStatements(HistorySearches.INDEXES.toArray(String[]::new));
+        }
+        run.report().addValue("index_seconds", Clock.getSecondsSince(startTime));
     }
 
     public DashboardLoad getDashboards() {
@@ -96,6 +138,9 @@ public final class ReferenceLoad implements AutoCloseable {
                 .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * QUERIES_PER_SECOND));
         startSecond = Clock.getSeconds() + 1;
         Clock.sleep(Duration.ofSeconds(startSecond).minusNanos(Clock.getNanos()));
+        run.target()
+                .findUptime()
+                .ifPresent(uptime -> run.report().addValue("uptime_at_warmup_seconds", uptime.toSeconds()));
         ingestLoads.addAll(ingest.startLoads(options.multiple * ROWS_PER_SECOND));
         if (dimensions != null) {
             ingestLoads.add(dimensions.startLoad(ingest.getRecorder()));
@@ -126,6 +171,19 @@ public final class ReferenceLoad implements AutoCloseable {
                 .addSeries(
                         "dashboards_requests_per_second",
                         Lists.transform(reads, LatencyRecorder.Window::responsesPerSecond));
+    }
+
+    /** Reports the CPU time of each node for each offered row and query. */
+    void reportCpu(ServerCpu cpu) {
+        cpu.getCoreCounts().forEach((nodeId, cores) -> {
+            double microsPerSecond = cores * 1e6 / options.multiple;
+            run.report()
+                    .addRow(
+                            "server",
+                            nodeId,
+                            new NodeCpu(
+                                    cores, microsPerSecond / ROWS_PER_SECOND, microsPerSecond / QUERIES_PER_SECOND));
+        });
     }
 
     public void stopDashboards() {

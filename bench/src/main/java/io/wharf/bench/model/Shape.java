@@ -35,6 +35,10 @@ public record Shape(String name, String sql, List<Column> keys, List<Column> sum
         return new Shape(name, sql, keys, sums, sortColumn, limit);
     }
 
+    public Shape withName(String name) {
+        return new Shape(name, sql, keys, sums, sortColumn, limit);
+    }
+
     public Shape withSql(String sql) {
         return new Shape(name, sql, keys, sums, sortColumn, limit);
     }

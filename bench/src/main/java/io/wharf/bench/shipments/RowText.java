@@ -21,7 +21,7 @@ public final class RowText {
 
     public void appendCopyRow(Shipment row) {
         appendFields(row, '\t', "");
-        text.append('\n');
+        text.append(row.isRealistic() ? "\t\\N\n" : "\n");
     }
 
     public void appendValuesRow(Shipment row) {

@@ -27,9 +27,12 @@ public final class ShipmentTables {
 
     public static final String CREATE_SHIPMENTS = formatCreation(COLUMNS, PrimaryKey.BIGINT);
 
-    /** The indexes that PostgreSQL needs to serve the dashboards. Wharf has no secondary indexes. */
+    public static final String CUSTOMER_INDEX =
+            "CREATE INDEX IF NOT EXISTS by_customer ON shipments (customer_id, created_at)";
+
+    /** The indexes that PostgreSQL needs to serve the dashboards. Wharf needs none on a cached table. */
     public static final List<String> DASHBOARD_INDEXES =
-            List.of("CREATE INDEX ON shipments (customer_id, created_at)", "CREATE INDEX ON shipments (created_at)");
+            List.of(CUSTOMER_INDEX, "CREATE INDEX ON shipments (created_at)");
 
     public static final int BLOCK_ROW_COUNT = 2000;
 
@@ -51,7 +54,7 @@ public final class ShipmentTables {
         this.dataset = dataset;
     }
 
-    /** Returns the names of the columns' types, without modifiers. */
+    /** Returns the names of the NOT NULL columns' types, without modifiers. */
     public static List<String> listColumnTypes(Dataset dataset) {
         return COLUMN_TYPE
                 .matcher(formatColumns(dataset))
@@ -64,7 +67,7 @@ public final class ShipmentTables {
         String columns = dataset.hasUuidKeys() ? COLUMNS.replace("shipment_id bigint", "shipment_id uuid") : COLUMNS;
         return dataset.isRealistic()
                 ? columns.replace("timestamp", "timestamptz")
-                        + ", declared_value numeric NOT NULL, attributes jsonb NOT NULL"
+                        + ", declared_value numeric NOT NULL, attributes jsonb NOT NULL, note text"
                 : columns;
     }
 
