@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import picocli.CommandLine;
 
 /** PostgreSQL gives right answers, so the checks of each workload must accept all of them. */
 @EnabledIfEnvironmentVariable(named = "WHARF_POSTGRES_BIN", matches = ".+")
+@Tag("slow")
 class PostgresWorkloadsTest {
     @TempDir
     Path directory;

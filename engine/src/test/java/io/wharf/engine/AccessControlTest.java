@@ -7,8 +7,10 @@ import io.wharf.catalog.ScramVerifier;
 import io.wharf.engine.api.SqlSession;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class AccessControlTest extends EngineTestBase {
     private String userName;
     private TestSession user;

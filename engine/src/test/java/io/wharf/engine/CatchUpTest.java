@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk statements of the everyday forms, which must catch up with concurrent writes instead of running again. */
+@Tag("slow")
 class CatchUpTest extends EngineTestBase {
     private static final String MERGE =
             "MERGE INTO items t USING %s s ON t.id = s.id WHEN MATCHED THEN UPDATE SET total = total + s.delta"

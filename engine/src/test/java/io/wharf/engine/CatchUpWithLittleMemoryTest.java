@@ -3,8 +3,10 @@ package io.wharf.engine;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.admission.WriteLimits;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 
 /** The same statements on nodes that cannot hold the large inputs, and so fetch their rows by key. */
+@Tag("slow")
 class CatchUpWithLittleMemoryTest extends CatchUpTest {
     @Override
     WriteLimits getWriteLimits() {

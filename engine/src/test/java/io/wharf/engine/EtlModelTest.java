@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs random ETL jobs among concurrent writes and compactions. Every table and every result must equal those of a run of
  * the whole job just before its commit, and 40001 is allowed only if a sent result differs from such a run's.
  */
+@Tag("slow")
 class EtlModelTest extends EngineTestBase {
     private static final int JOB_COUNT = 25;
 

@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short statements whose evaluation would take gigabytes of the node's heap, or hours. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class ExpressionLimitsTest extends EngineTestBase {
     @ParameterizedTest
     @ValueSource(ints = {17, 40})

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The table has more rows than the local executor reads for a query that no index serves. */
+@Tag("slow")
 class IndexedQueryTest extends EngineTestBase {
     private static final int RUNS_BEFORE_LOAD = 3;
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares writes that join through the key index with the same writes on the general executor. */
+@Tag("slow")
 class KeyJoinTest extends EngineTestBase {
     /** {@code value} derives the key columns from an integer {@code n}. */
     record Key(String targetColumns, String sourceColumns, String value, String equality, String names) {}

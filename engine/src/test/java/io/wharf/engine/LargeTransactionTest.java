@@ -7,11 +7,13 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.CancellationPoints;
 import io.wharf.engine.admission.WriteLimits;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with one bulk permit and 32 MiB for small writes. */
+@Tag("slow")
 class LargeTransactionTest extends EngineTestBase {
     private static final String INSERT = "INSERT INTO %s SELECT repeat('x', 1000) FROM generate_series(1, %d)";
 

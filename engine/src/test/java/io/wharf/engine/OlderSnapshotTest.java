@@ -9,11 +9,13 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that a READ COMMITTED block does not keep flushed rows on the heap. */
+@Tag("slow")
 class OlderSnapshotTest extends EngineTestBase {
     @ParameterizedTest
     @ValueSource(

@@ -6,9 +6,11 @@ import io.wharf.store.StoreUnavailableException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A transaction that changes both roles and its database applies whole or not at all. */
+@Tag("slow")
 class PolicyCommitTest extends AccessTestBase {
     private static final String POLICY_KEY = "catalog/access-policy";
     private static final String QUERY_STRING =

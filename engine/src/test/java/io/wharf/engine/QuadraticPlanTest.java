@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ordinary queries that take seconds, but many minutes with a quadratic plan. */
+@Tag("slow")
 class QuadraticPlanTest extends EngineTestBase {
     @BeforeEach
     void setTimeout() {

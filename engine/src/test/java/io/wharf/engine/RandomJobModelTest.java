@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares jobs of {@link JobGrammar} that catch up with a whole run just before their commit. Many of their statements find no row. */
+@Tag("slow")
 class RandomJobModelTest extends EngineTestBase {
     private static final int JOB_COUNT = 40;
     private static final String CONFLICTING_WRITE = "UPDATE accounts SET balance = balance + 1";

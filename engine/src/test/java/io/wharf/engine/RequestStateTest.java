@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.data.vector.RowStream;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks the access mode, cursor position and cancellation that one statement leaves to the next. */
+@Tag("slow")
 class RequestStateTest extends EngineTestBase {
     @Test
     void readOnlyTransactionWritesOnlyRowsOfTemporaryTables() {

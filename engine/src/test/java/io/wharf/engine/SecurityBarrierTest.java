@@ -7,10 +7,12 @@ import io.wharf.common.WharfException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each view returns the rows 2 and 3 of {@code contracts}. Every predicate fails on the hidden row 1. */
+@Tag("slow")
 class SecurityBarrierTest extends EngineTestBase {
     private static final List<String> PREDICATES = List.of(
             "v.contract::int = 20",

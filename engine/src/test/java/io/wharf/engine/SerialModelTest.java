@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Interleaves random transactions of sessions on two nodes with compactions, and checks them against a model. One thread
  * drives all sessions, so a seed determines the run. {@link ModelScripts} and {@link ModelDml} list the statements.
  */
+@Tag("slow")
 class SerialModelTest extends EngineTestBase {
     private static final int CLIENT_COUNT = 3;
     private static final int STEP_COUNT = 1500;

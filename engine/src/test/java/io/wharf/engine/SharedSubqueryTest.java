@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A subquery or volatile expression that a statement reads several times. */
+@Tag("slow")
 class SharedSubqueryTest extends EngineTestBase {
     private static final String LATEST_EVENT = "FROM events WHERE customer_id = customers.id ORDER BY day DESC LIMIT 1";
 

@@ -8,12 +8,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement ends while storage does not answer its reads, and that affects no other statement. */
+@Tag("slow")
 class StalledDownloadTest extends EngineTestBase {
     private static final String TOTALS_QUERY = "SELECT count(*), sum(amount), count(DISTINCT code) FROM events";
     private static final String EXPECTED_TOTALS = "60000|60000|60000";

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Reads and changes a table whose files store one numeric column with different Parquet decimal types. */
+@Tag("slow")
 class StoredTypesTest extends EngineTestBase {
     private static final int FILE_ROW_COUNT = 30_000;
     private static final List<String> VALUES =

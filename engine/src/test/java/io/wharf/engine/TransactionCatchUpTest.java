@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that ETL jobs catch up without running again, and which conflicts remain 40001. */
+@Tag("slow")
 class TransactionCatchUpTest extends EngineTestBase {
     /** {@code computed_at} shows which rows were computed again. */
     private static final String MERGE = "MERGE INTO items t USING %s s ON %s"

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Moves money through every commit path at once, and compares the balances with the acknowledged transfers. */
+@Tag("slow")
 class TransferTest extends EngineTestBase {
     private static final int ACCOUNT_COUNT = 6;
     private static final int THREAD_COUNT = 10;

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.wharf.common.WharfException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The view {@code visible} computes a failing expression for a row that it then removes. */
+@Tag("slow")
 class ViewErrorTest extends EngineTestBase {
     private static final List<String> STATEMENTS = List.of(
             "SELECT * FROM visible",

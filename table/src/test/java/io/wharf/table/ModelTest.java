@@ -6,11 +6,13 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs {@link ModelSimulation}. The system property {@code wharf.model.seeds} sets the number of seeds. */
+@Tag("slow")
 class ModelTest {
     private static final int STEP_COUNT = 300;
     private static final List<KeyShape> KEY_SHAPES = List.of(

@@ -28,9 +28,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class AnswerCheckerTest {
     private static final long SECOND = 1_000_000_000;
     private static final int BATCH = Dataset.BATCH_ROW_COUNT;

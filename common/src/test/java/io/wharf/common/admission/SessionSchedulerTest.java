@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A scheduler with one core, on which more than two waiting requests can start an overload. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Tag("slow")
 class SessionSchedulerTest {
     private final SessionScheduler scheduler = new SessionScheduler(
             1, new DelayLimits(2, Duration.ofMillis(20), Duration.ofMillis(10), Duration.ZERO, Duration.ofMillis(100)));

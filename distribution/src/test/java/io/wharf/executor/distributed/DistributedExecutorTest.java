@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares split queries with the same queries on one node, with healthy and with failing workers. */
 @Timeout(300)
+@Tag("slow")
 class DistributedExecutorTest {
     private static final String AGGREGATE_SQL = "SELECT status, count(*), sum(price) FROM facts GROUP BY 1";
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);

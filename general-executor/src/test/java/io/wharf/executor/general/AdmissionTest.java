@@ -24,10 +24,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each lane runs one query, queues one and keeps one unfinished result open. */
+@Tag("slow")
 class AdmissionTest {
     private static final String ENDLESS_QUERY =
             "SELECT count(*) FROM generate_series(1, 1000000000000000) i WHERE i % 7 = 8";

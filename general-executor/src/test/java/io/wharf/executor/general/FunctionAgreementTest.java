@@ -37,11 +37,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that each DuckDB template gives the value, or the SQLSTATE, of the function's Java form. */
+@Tag("slow")
 class FunctionAgreementTest {
     private static final SessionContext SESSION = new FixedSession(ZoneOffset.UTC);
     private static final int MAX_FAILING_ROW_COUNT = 6;

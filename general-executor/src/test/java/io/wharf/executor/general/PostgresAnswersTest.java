@@ -12,10 +12,12 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the script {@code postgres-answers.sql}, in which each query is followed by the answer that PostgreSQL gave. */
+@Tag("slow")
 class PostgresAnswersTest {
     private static final String ANSWER_PREFIX = "--> ";
     private static final String TIME_ZONE_PREFIX = "set time zone ";

@@ -14,10 +14,12 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cached file changes without a new modification time, before a scan of a table that exceeds the cache. */
+@Tag("slow")
 class StreamedScanDamageTest {
     private static final String QUERY = "SELECT sum((value * 1000000)::bigint) FROM samples";
 

@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares scans of a table that is several times the cache with scans of the same rows in a cache that holds them. */
+@Tag("slow")
 class StreamedScanTest {
     private static final int FILE_COUNT = 24;
     private static final long CACHE_BYTES = 1 << 20;

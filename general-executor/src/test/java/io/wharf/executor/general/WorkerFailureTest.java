@@ -27,12 +27,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sends signals to the worker processes of one executor. */
 @Timeout(180)
+@Tag("slow")
 class WorkerFailureTest {
     private static final String HEAVY_QUERY = "SELECT count(*) FROM generate_series(1, 3000000)";
     private static final String LIGHT_RESULT = "SELECT i FROM generate_series(1, 1000000) i";

@@ -33,11 +33,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that answers stay right, and lookups local, when the column cache is too small for the table. */
+@Tag("slow")
 class ColumnCacheTest {
     private static final String LOOKUP =
             "SELECT * FROM facts WHERE id IN (3, 20480, 49999, 51000, -1) AND quantity > 2";

@@ -22,12 +22,14 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the local executor with the general one, on generated queries that recur while the tables change. */
+@Tag("slow")
 class LocalExecutorTest {
     private static final int QUERY_COUNT = 60;
     private static final int ROUND_COUNT = 12;

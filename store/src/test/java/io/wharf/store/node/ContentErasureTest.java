@@ -15,11 +15,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** What a real node leaves in its files. */
+@Tag("slow")
 class ContentErasureTest extends StorageClusterFixture {
     private static final String SECRET = "a-confidential-value";
     private static final Duration ELAPSED_TIME = Duration.ofHours(12);

@@ -22,11 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partial damage to the files of real nodes. No scrubbing pass runs, so only a start or a read can find it. */
+@Tag("slow")
 class DiskDamageTest extends StorageClusterFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

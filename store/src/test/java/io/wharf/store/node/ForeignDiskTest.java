@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Directories of another cluster. */
+@Tag("slow")
 class ForeignDiskTest extends StorageClusterFixture {
     @Test
     void reportsWitnessThatOutlivesItsClusterAsRecovering() throws IOException {

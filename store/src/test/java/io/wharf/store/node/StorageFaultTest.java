@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Faults of real nodes and disks. The simulation covers the interleavings. */
+@Tag("slow")
 class StorageFaultTest extends StorageClusterFixture {
 
     private void assertStaysRecovering(int node) {

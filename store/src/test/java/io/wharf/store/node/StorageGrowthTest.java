@@ -21,9 +21,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changes of the nodes of a real cluster. The simulation covers the interleavings. */
+@Tag("slow")
 class StorageGrowthTest extends StorageClusterFixture {
     private static final int LOG_COUNT = 6;
 

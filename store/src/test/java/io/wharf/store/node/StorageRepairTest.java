@@ -12,9 +12,11 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The operator's repairs and changes, on real nodes. */
+@Tag("slow")
 class StorageRepairTest extends StorageClusterFixture {
     @Test
     void removesDeletedBlobsFromFullNodeThatLacksOthers() throws IOException {

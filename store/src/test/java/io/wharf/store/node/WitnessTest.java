@@ -10,9 +10,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Overlapping faults of real nodes, in a cluster of format 2 to which a witness is added. */
+@Tag("slow")
 class WitnessTest extends StorageClusterFixture {
     private int witness;
 

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -38,6 +39,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Runs against a real MinIO on loopback. WHARF_MINIO_BIN names the directory that holds the program. */
 @EnabledIfEnvironmentVariable(named = "WHARF_MINIO_BIN", matches = ".+")
+@Tag("slow")
 class S3ObjectStoreTest extends ObjectStoreContract {
     private static final String MARKER_KEY = "catalog/marker";
     private static final ByteString CONTENT = ByteString.copyFromUtf8("content");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  * their own or an empty disk, or while shards move. The system property {@code wharf.restartCount} sets the
  * number of restarts.
  */
+@Tag("slow")
 class RealNodeLinearizabilityTest {
     private static final int RESTART_COUNT = Integer.getInteger("wharf.restartCount", 4);
     private static final int REPLICA_COUNT = 3;

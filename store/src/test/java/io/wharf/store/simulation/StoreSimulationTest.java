@@ -9,12 +9,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The properties {@code wharf.simulation.seeds} and {@code wharf.simulation.firstSeed} select the seeds. */
+@Tag("slow")
 class StoreSimulationTest {
     private static final long FIRST_SEED = Long.getLong("wharf.simulation.firstSeed", 0);
     private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 100);

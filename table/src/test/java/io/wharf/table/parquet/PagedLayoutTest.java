@@ -33,12 +33,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every type in every encoding, read back by {@link ParquetReader} and by DuckDB. */
+@Tag("slow")
 class PagedLayoutTest {
     private static final int PAGE = ParquetWriter.PAGE_ROW_COUNT;
 

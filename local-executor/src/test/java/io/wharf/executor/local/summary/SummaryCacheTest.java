@@ -14,12 +14,14 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks how many rows summaries read. The table starts with 50,000. */
+@Tag("slow")
 class SummaryCacheTest {
     private static final String TOTALS =
             "SELECT status, count(*), sum(amount), sum(weight), max(price) FROM facts WHERE {time} GROUP BY 1";

@@ -3,9 +3,11 @@ package io.wharf.executor.local.summary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class SummaryEvictionTest {
     private static final long CAPACITY_BYTES = 1 << 20;
     private static final int SHAPE_COUNT = 24;

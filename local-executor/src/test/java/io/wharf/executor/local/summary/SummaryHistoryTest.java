@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares summaries with the general executor, while the tables change and the windows slide and jump. */
+@Tag("slow")
 class SummaryHistoryTest {
     private static final int ROUND_COUNT = Integer.getInteger("wharf.roundCount", 24);
 
