@@ -1,15 +1,24 @@
-# Writes that a trusted old disk has lost reappear with the third node
-
-This bug is open.
+# Writes that a trusted old disk had lost reappeared with the third node
 
 **Found by** a model-run developer, who looked for the flaw of [`--accept-data-loss`](bug-old-disk-after-accepted-data-loss.md) in `--trust-disk`.
 
-**Symptom.** A and C accept a write that B misses. A's disk is rolled back, and the operator trusts it while C is down. The key reads as absent. Once C returns with its disk, the key can be present again, depending on the quorum that next settles it. By reading, this can mix two histories of a database.
+**Symptom.** A and C accept a write that B misses. A's disk is rolled back, and the operator trusts it while C is down. The key reads as absent. Once C returned with its disk, the key could be present again, depending on the quorum that next settled it. Lost overwrites and deletes returned too. If C's epoch was ahead, its ballots even exceeded those of later writes.
 
-**Cause.** C keeps each record that has not been rewritten. No node knows that the operator's word was wrong.
+**Cause.** C kept each record that had not been rewritten. No node knew that the operator's word was wrong.
 
-**Failed attempt.** The trusted rejoin made C's disk provably old. The write stayed absent, but C then counts as a bad disk even if the trusted one was current. With B's disk replaced, the shard did not recover, and `RecoveryScenarioTest.keepsWritesOfTrustedDiskWhenItsPartnerIsReplaced` failed. It would also delete the last copy of acknowledged writes without the operator's consent.
+**Fix.** A and B merge their records before they serve, and store a *trusted epoch* far above C's. Each of them alone then knows, for every key, what the shard has served. C's votes count only after it has discarded its earlier records that differ, and stored that epoch. If the operator was right, those are only unfinished writes. C never counts as a bad disk.
 
-**Workaround.** If the trusted disk has lost writes, empty C's directory before it returns.
+- The option covers one disk. Since C now discards writes, A waits until B's disk is known to be current, or is trusted too. Otherwise trusting the intact disk would lose the writes of the other.
+- The shard map spreads between nodes outside its register, so C keeps a chosen map. A register that is older than the nodes' map accepts no further version.
+- The epoch has random low bits. If A is rolled back again and trusted with C, B returns with another epoch of the same range. It stays out and keeps its data.
 
-**Test.** `StorageMajorityTest.restoresNoWriteThatATrustedOldDiskHasLost`, a known issue.
+**Failed attempts.**
+
+| Attempt | Result |
+|---|---|
+| Make C's disk provably old | C counts as a bad disk even if the trusted one was current. With B's disk replaced, the shard did not recover |
+| Keep C excluded until it has discarded its records | Safe, but C then needs both peers to rejoin. `RecoveryScenarioTest.keepsWritesOfTrustedDiskWhenItsPartnerIsReplaced`, in which it reaches only one, lost service. Now the epoch in each vote keeps C out, and a rejoining peer can correct C's records for it |
+
+**Cost.** The pair serves only after copying the records on which the two differ. Blobs follow later.
+
+**Tests.** `StorageMajorityTest.restoresNoWriteThatATrustedOldDiskHasLost`. `TrustedDiskScenarioTest` failed with 19 of 20 seeds before the fix, and passed 500 after it. `StoreSimulationTest.staysLinearizableWhenIntactDisksAreTrusted` gives the option to random starts of intact disks.

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Combined faults after which at least two storage nodes run. */
 class StorageMajorityTest {
     private static final String WRITES_RESUME = "writes resume within 15 s";
-    private static final String LOST_WRITE_STAYS_ABSENT = "the lost write stays absent";
 
     @Test
     @KnownIssue(failurePattern = WRITES_RESUME)
@@ -93,7 +92,6 @@ class StorageMajorityTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = LOST_WRITE_STAYS_ABSENT)
     void restoresNoWriteThatATrustedOldDiskHasLost(@TempDir Path directory) throws Exception {
         try (LocalStorageCluster cluster = new LocalStorageCluster(directory, 3)) {
             ObjectStore store = cluster.createClient(Duration.ofSeconds(30));
@@ -123,7 +121,7 @@ class StorageMajorityTest {
             cluster.stopNode(0);
 
             assertThat(store.listAllObjects("lost-"))
-                    .as(LOST_WRITE_STAYS_ABSENT)
+                    .as("the lost writes stay absent")
                     .isEmpty();
         }
     }

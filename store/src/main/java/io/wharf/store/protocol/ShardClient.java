@@ -8,6 +8,8 @@ import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
+import io.wharf.store.proto.ShardState;
 import io.wharf.store.proto.WitnessRequest;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
@@ -75,6 +77,11 @@ public final class ShardClient {
 
     public MapShard getShard() {
         return shard;
+    }
+
+    /** Returns the newest chosen map that this process knows. */
+    public ShardMap getLatestMap() {
+        return router.getLayout().getMap();
     }
 
     /** Returns whether the operator has declared {@code node} lost. */
@@ -263,7 +270,11 @@ public final class ShardClient {
     }
 
     private static boolean supportsQuorum(Response voter, Response partner) {
-        return voter.isOk() && !Records.excludesNode(voter.reply().getStatus().getState(), partner.node());
+        ShardState state = voter.reply().getStatus().getState();
+        return voter.isOk()
+                && !Records.excludesNode(state, partner.node())
+                && !(partner.isOk()
+                        && partner.reply().getStatus().getState().getTrustedEpoch() < state.getTrustedEpoch());
     }
 
     /** Returns whether one of the responses is from a node that another excludes, so the missing one is needed. */

@@ -86,6 +86,8 @@ final class Acceptor {
                 removeRecords(request.getDiscardRecords().getRecordsList());
                 setState(status.getState().toBuilder().setDamaged(true));
             }
+            case DISCARD_VOID_RECORDS ->
+                removeRecords(request.getDiscardVoidRecords().getRecordsList());
             case ADOPT_PURGED_EPOCH ->
                 setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
                         .clearUnidentified()
@@ -286,6 +288,9 @@ final class Acceptor {
         }
         if (fence.getPairing()) {
             state.clearComplete().setPairingEpoch(fence.getEpoch());
+        }
+        if (fence.getTrustedEpoch() > state.getTrustedEpoch()) {
+            state.clearComplete().setTrustedEpoch(fence.getTrustedEpoch());
         }
         // An unverified replica may lack values that its partner holds, so it must not vote with the third.
         boolean losesPartner = status.getVoting()

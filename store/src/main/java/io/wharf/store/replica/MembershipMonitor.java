@@ -80,6 +80,7 @@ final class MembershipMonitor {
         return !self.status().getVoting()
                 || peers.stream().anyMatch(peer -> isExcludedBy(self, peer))
                 || witnesses.isExcluded(self)
+                || TrustedHistory.findNewerSource(self, peers).isPresent()
                 // The third replica may know of a purge that proves the disk old, and then waits for this rejoin.
                 || (!self.status().getVerified() && peers.size() == 2)
                 || (witnesses.isStale(self) && !self.getState().hasExcludedNode() && peers.size() == 2);

@@ -43,6 +43,10 @@ final class Rejoin {
 
     /** Throws {@link StoreUnavailableException} with the reason if a rejoin is not safe or not possible now. */
     void rejoinShard(boolean trustDisk, boolean acceptDataLoss) {
+        TrustedHistory.checkSameHistory(listParticipants());
+        if (spreadTrustedHistory()) {
+            return;
+        }
         Optional<Peer> completePeer =
                 sources.stream().filter(this::isCompleteSource).findFirst();
         if (completePeer.isPresent()) {
@@ -64,8 +68,10 @@ final class Rejoin {
             copyWhileExcluded();
             fenceReplicas(Fence.newBuilder());
             catchUpAndVote(false);
-        } else if (sources.size() == 1 && (trustDisk || needsLostNode())) {
-            voteOnTrustedDisk();
+        } else if (sources.size() == 1 && needsLostNode()) {
+            voteWithoutLostNode();
+        } else if (sources.size() == 1 && trustDisk) {
+            pairOnTrustedDisk();
         } else if (sources.size() == 1 && witnesses.allowsPairing()) {
             pairWithPeer();
         } else {
@@ -76,6 +82,25 @@ final class Rejoin {
                                     : "; witnesses are not configured, not all running, or empty"),
                     null);
         }
+    }
+
+    /** Returns whether a participant has adopted a newer history, after which the statuses must be polled again. */
+    private boolean spreadTrustedHistory() {
+        for (Peer target : listParticipants()) {
+            Optional<Peer> source = TrustedHistory.findNewerSource(target, listIntactParticipants());
+            if (source.isPresent()) {
+                boolean isLocal = target.node() == self.node();
+                // The new generation voids the delayed copies of an earlier rejoin.
+                TrustedHistory.adoptHistory(
+                        isLocal && !self.status().getVoting()
+                                ? self.applyFence(Fence.newBuilder().setStopVoting(true))
+                                : target,
+                        source.get(),
+                        () -> isLocal && isFull());
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A lost node never answers. It counts as the one bad disk, so the local one is current. */
@@ -102,7 +127,7 @@ final class Rejoin {
         int excludedNode = peer.getState().getExcludedNode();
         return isComplete(peer)
                 && excludedNode != self.node()
-                // On a trusted disk, the excluded replica votes again without the peer's knowledge.
+                // If the peer was declared lost, the excluded replica votes again without its knowledge.
                 && sources.stream()
                         .noneMatch(other -> other.node() == excludedNode
                                 && other.getState().getVersion().getJoinEpoch()
@@ -116,6 +141,7 @@ final class Rejoin {
         return replica.getState().getComplete()
                 && witnesses.allowsExclusion()
                 && !witnesses.isStale(replica)
+                && replica.getState().getTrustedEpoch() == getMaxEpoch(ShardState::getTrustedEpoch)
                 && replica.getState().getSyncedEpoch() >= self.getState().getPairingEpoch();
     }
 
@@ -146,8 +172,12 @@ final class Rejoin {
     }
 
     private void fenceReplicas(Fence.Builder fence) {
+        fenceReplicas(fence, witnesses.getNextEpoch(listParticipants()));
+    }
+
+    private void fenceReplicas(Fence.Builder fence, long epoch) {
         checkDisks();
-        fenceEpoch = witnesses.getNextEpoch(listParticipants());
+        fenceEpoch = epoch;
         fence.setEpoch(fenceEpoch);
         self = self.applyFence(fence.clone().setStopVoting(true));
         sources = sources.stream().map(source -> source.applyFence(fence)).toList();
@@ -271,19 +301,63 @@ final class Rejoin {
         sources = List.of(source);
     }
 
-    private void voteOnTrustedDisk() {
-        if (lacksVotes()) {
-            throw new StoreUnavailableException(
-                    "--trust-disk does not apply to an empty, partly copied or provably old disk", null);
-        }
+    private void voteWithoutLostNode() {
         // The fence replaces the promises, which did not survive the restart.
         fenceReplicas(Fence.newBuilder());
         self.callInGeneration(shard.createRequest()
                 .setStartVoting(
                         createVotingState().setSyncedEpoch(self.getState().getSyncedEpoch())));
         LOG.warn(
-                "shard {} votes on a trusted disk; writes that the disk has lost may be lost",
+                "shard {} votes with one peer, because the third node was declared lost",
                 shard.getShard().getFirstSlot());
+    }
+
+    /** Makes the records of both replicas a new {@link TrustedHistory}. The third is excluded meanwhile. */
+    private void pairOnTrustedDisk() {
+        Peer peer = sources.getFirst();
+        int thirdNode = self.getThirdNode(peer);
+        checkTrustedPair(witnesses, peer);
+        if (peer.status().getDiskTrusted() && peer.node() < self.node()) {
+            throw new StoreUnavailableException("waiting for node " + peer.node() + " to pair the trusted disks", null);
+        }
+        Fence.Builder fence = Fence.newBuilder().setExcludedNode(thirdNode).setPairing(true);
+        fenceReplicas(fence, TrustedHistory.drawEpoch(shard, witnesses.getNextEpoch(listParticipants())));
+        checkTrustedPair(
+                witnesses.recordExclusion(
+                        listParticipants(),
+                        fenceEpoch,
+                        needsWitnessCheck(peer) ? WitnessView::allowsPairing : WitnessView::allowsExclusion),
+                peer);
+        self = TrustedHistory.createHistory(self, sources.getFirst(), fence);
+        ShardState.Builder state = createVotingState().setSyncedEpoch(fenceEpoch);
+        addPurgeEpochs(state);
+        self.callIfUnchanged(shard.createRequest().setStartVoting(state));
+        LOG.warn(
+                "shard {} votes on a trusted disk; writes that only node {} holds will be discarded",
+                shard.getShard().getFirstSlot(),
+                thirdNode);
+    }
+
+    /** The option covers only the local disk, so {@code peer} needs it too, or another proof that its disk is current. */
+    private void checkTrustedPair(WitnessView view, Peer peer) {
+        for (Peer member : listParticipants()) {
+            if (!member.status().getVerified() && (isDamaged(member) || !view.holdsAttestedVotes(member))) {
+                throw new StoreUnavailableException(
+                        "--trust-disk does not apply, because the disk of node " + member.node()
+                                + " is empty, partly copied or provably old",
+                        null);
+            }
+        }
+        if (needsWitnessCheck(peer) && (!view.allowsPairing() || view.isStale(self))) {
+            throw new StoreUnavailableException(
+                    "node " + peer.node() + " has restarted too; start the third node, or node " + peer.node()
+                            + " with --trust-disk",
+                    null);
+        }
+    }
+
+    private static boolean needsWitnessCheck(Peer peer) {
+        return !peer.status().getVerified() && !peer.status().getDiskTrusted();
     }
 
     /** Returns false if a lost value was skipped. */
@@ -358,6 +432,10 @@ final class Rejoin {
                 .mapToLong(field)
                 .max()
                 .orElseThrow();
+    }
+
+    private List<Peer> listIntactParticipants() {
+        return listParticipants().stream().filter(peer -> !isDamaged(peer)).toList();
     }
 
     private List<Peer> listParticipants() {

@@ -76,6 +76,7 @@ final class Replica {
                 .addAllSilentNodes(silentNodes)
                 .addAllUnresponsiveNodes(unresponsiveNodes)
                 .setRestored(restored)
+                .setDiskTrusted(diskTrusted)
                 .build();
     }
 

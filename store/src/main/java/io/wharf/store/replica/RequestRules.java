@@ -21,6 +21,7 @@ public final class RequestRules {
                     FENCE,
                     INSTALL_RECORDS,
                     DISCARD_RECORDS,
+                    DISCARD_VOID_RECORDS,
                     ADOPT_PURGED_EPOCH,
                     START_VOTING,
                     MARK_COMPLETE,

@@ -25,6 +25,7 @@ final class FaultInjector {
     private boolean hasMovingOutage;
     private boolean hasPartialDiskFaults;
     private boolean hasFenceFaults;
+    private boolean hasTrustedStarts;
     private int diskFaultCount;
     private int restartsUnderExclusion;
 
@@ -59,6 +60,11 @@ final class FaultInjector {
         hasFenceFaults = true;
     }
 
+    /** Gives {@code --trust-disk} to half of the starts whose disk has lost nothing. */
+    void enableTrustedStarts() {
+        hasTrustedStarts = true;
+    }
+
     /** Leaves the last witness out of the configuration until a restart of all nodes after {@code delayNanos}. */
     void addLastWitnessLater(long delayNanos) {
         omitsLastWitness = true;
@@ -70,6 +76,12 @@ final class FaultInjector {
 
     void startNode(int index) {
         scheduledStarts.remove(index);
+        if (hasTrustedStarts) {
+            nodes.get(index).clearRecoveryOptions();
+            if (!isStopped && !nodes.get(index).equals(damagedNode) && random.nextBoolean()) {
+                nodes.get(index).trustDisk();
+            }
+        }
         nodes.get(index).startNode(new SimulatedProcess(loop, network, random, index), omitsLastWitness);
     }
 

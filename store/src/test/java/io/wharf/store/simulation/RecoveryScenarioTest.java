@@ -24,14 +24,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,22 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fixed sequences of faults, after which the store must serve again, or must not. */
 @Tag("slow")
-class RecoveryScenarioTest {
-    private static final int CLIENT_HOST = 10;
-    private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
-    private static final ByteString CONTENT = ByteString.copyFrom(new byte[1000]);
-
-    private final EventLoop loop = new EventLoop();
-    private final Random random = new Random(0);
-    private final List<SimulatedNode> nodes = new ArrayList<>();
-    private SimulatedNetwork network = new SimulatedNetwork(loop, random, nodes, PlantedBug.NONE);
-    private FaultInjector faults = new FaultInjector(loop, random, network, nodes, List.of());
-
-    @AfterEach
-    void stopNodes() {
-        nodes.forEach(SimulatedNode::crashNode);
-    }
-
+class RecoveryScenarioTest extends ScenarioFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void rebuildsVoterThatIsLostDuringAHandover(int witnessCount) {
@@ -722,85 +703,5 @@ class RecoveryScenarioTest {
                 .getNode();
         nodes.get(voter).crashNode();
         return voter;
-    }
-
-    private void startCluster(int formattedNodeCount, int nodeCount, int witnessCount) {
-        network.healNetwork();
-        ShardLayout layout = ShardLayout.createInitial(formattedNodeCount);
-        IntStream.concat(
-                        IntStream.range(0, nodeCount),
-                        IntStream.range(0, witnessCount).map(Witnesses::getNodeIndex))
-                .forEach(node -> nodes.add(new SimulatedNode(layout, witnessCount, node, random, PlantedBug.NONE)));
-        IntStream.range(0, nodes.size()).forEach(faults::startNode);
-        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
-        advanceTime(Duration.ofSeconds(5));
-    }
-
-    private void crashAndExcludeNode(int index) {
-        nodes.get(index).crashNode();
-        awaitCondition(() -> nodes.stream().filter(SimulatedNode::isComplete).count() == 2);
-    }
-
-    private void cutLinks(List<Integer> firstHosts, List<Integer> secondHosts) {
-        for (int first : firstHosts) {
-            for (int second : secondHosts) {
-                network.cutLink(first, second, HOUR_NANOS);
-                network.cutLink(second, first, HOUR_NANOS);
-            }
-        }
-    }
-
-    private ShardLayout getLayout(int node) {
-        return new ShardLayout(nodes.get(node).getMap());
-    }
-
-    private void putKeys(String prefix, int keyCount) {
-        runOnStore(store -> IntStream.range(0, keyCount).forEach(index -> store.putObject(prefix + index, CONTENT)));
-    }
-
-    private void assertKeyCount(String prefix, int expectedCount) {
-        runOnStore(store -> assertThat(store.listAllObjects(prefix)).hasSize(expectedCount));
-    }
-
-    private boolean tryCreateKey(String key) {
-        AtomicBoolean isCreated = new AtomicBoolean();
-        runOnStore(store -> {
-            try {
-                isCreated.set(store.putObjectIfAbsent(key, CONTENT).isPresent());
-            } catch (StoreUnavailableException e) {
-                isCreated.set(false);
-            }
-        });
-        return isCreated.get();
-    }
-
-    private void runOnStore(Consumer<ObjectStore> body) {
-        runClient(router -> body.accept(new PaxosObjectStore(router, "group")));
-    }
-
-    /** Runs {@code body} in a new client, whose operations time out after 5 s. */
-    private void runClient(Consumer<ShardRouter> body) {
-        AtomicBoolean isFinished = new AtomicBoolean();
-        SimulatedProcess process = new SimulatedProcess(loop, network, random, CLIENT_HOST);
-        process.startThread(() -> {
-            body.accept(new ShardRouter(
-                    process, nodes.stream().map(SimulatedNode::getNodeIndex).toList(), Duration.ofSeconds(5)));
-            isFinished.set(true);
-        });
-        awaitCondition(isFinished::get);
-    }
-
-    private Duration measureTime(Runnable action) {
-        long startNanos = loop.getTimeNanos();
-        action.run();
-        return Duration.ofNanos(loop.getTimeNanos() - startNanos);
-    }
-
-    private void advanceTime(Duration duration) {
-        loop.runUntil(() -> false, duration);
-    }
-
-    private void awaitCondition(BooleanSupplier condition) {
-        assertThat(loop.runUntil(condition, Duration.ofMinutes(2))).isTrue();
     }
 }

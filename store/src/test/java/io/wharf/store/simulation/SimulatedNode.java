@@ -193,8 +193,13 @@ final class SimulatedNode {
     }
 
     void restoreLastSnapshot() {
+        restoreSnapshot(snapshots.size() - 1);
+    }
+
+    /** Snapshot 0 is the disk before the first start. */
+    void restoreSnapshot(int index) {
         crashNode();
-        disk = snapshots.getLast().copyDisk();
+        disk = snapshots.get(index).copyDisk();
     }
 
     SimulatedDisk getDisk() {

@@ -119,6 +119,13 @@ final class StoreSimulation {
                 bug == PlantedBug.NONE && witnessCount > 0 && faults.countStorageNodes() == ShardLayout.REPLICA_COUNT;
     }
 
+    /** Has no effect without witnesses, where the option also requires the operator to stop the third node. */
+    void enableTrustedStarts() {
+        if (nodes.getLast().isWitness()) {
+            faults.enableTrustedStarts();
+        }
+    }
+
     Summary runSimulation() {
         try {
             runFaultPhase();

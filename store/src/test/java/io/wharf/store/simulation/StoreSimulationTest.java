@@ -37,12 +37,14 @@ class StoreSimulationTest {
             PlantedBug.NO_EXCLUSION_RECORD,
             138L);
 
-    /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
     static Summary runSeed(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
+        return runSimulation(seed, new StoreSimulation(seed, bug, hasPartialDiskFaults));
+    }
+
+    /** Runs the loop on a virtual thread too, which makes switching to its coroutines cheap. */
+    private static Summary runSimulation(long seed, StoreSimulation simulation) {
         try {
-            return CompletableFuture.supplyAsync(
-                            () -> new StoreSimulation(seed, bug, hasPartialDiskFaults).runSimulation(),
-                            Thread::startVirtualThread)
+            return CompletableFuture.supplyAsync(simulation::runSimulation, Thread::startVirtualThread)
                     .join();
         } catch (CompletionException e) {
             throw new AssertionError(
@@ -73,6 +75,18 @@ class StoreSimulationTest {
                         .average()
                         .orElseThrow())
                 .isGreaterThan(20);
+    }
+
+    @Test
+    void staysLinearizableWhenIntactDisksAreTrusted() {
+        LongStream operationCounts = LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEED_COUNT, 2))
+                .parallel()
+                .map(seed -> {
+                    StoreSimulation simulation = new StoreSimulation(seed, PlantedBug.NONE, seed % 2 == 0);
+                    simulation.enableTrustedStarts();
+                    return runSimulation(seed, simulation).operationCount();
+                });
+        assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
     }
 
     /** The simulation itself checks linearizability, and that the store serves again within 5 s. */
