@@ -1,6 +1,7 @@
 package io.wharf.catalog;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.wharf.common.ClusterFormat;
 import java.util.Map;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param writtenAtEpochMillis the node's wall clock, for status displays only
  * @param commitRequestBytes the size of all commit requests that the process has received as an owner
  * @param ownedVersions the last durable version of each database that the node accepts writes for, by database id
+ * @param supportedFormatVersion the highest cluster format version that the node's release supports
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record Heartbeat(
@@ -18,4 +20,9 @@ public record Heartbeat(
         long writtenAtEpochMillis,
         long processId,
         long commitRequestBytes,
-        Map<String, Long> ownedVersions) {}
+        Map<String, Long> ownedVersions,
+        int supportedFormatVersion) {
+    public Heartbeat {
+        supportedFormatVersion = Math.max(supportedFormatVersion, ClusterFormat.INITIAL_VERSION);
+    }
+}

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
@@ -28,7 +29,11 @@ import java.util.function.UnaryOperator;
  * {@code crc32c} covers the bytes before its field. Both are optional in stored objects.
  */
 public final class JsonObjects {
-    private static final int FORMAT_VERSION = 1;
+    /** A value that may need a later {@link ClusterFormat} than the initial one. Earlier releases refuse it by its version. */
+    public interface Versioned {
+        int getFormatVersion();
+    }
+
     private static final String CHECKSUM_FIELD = "crc32c";
     private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
     private static final ObjectMapper MAPPER = new ObjectMapper()
@@ -81,7 +86,11 @@ public final class JsonObjects {
     public static ByteString encodeValue(Object value) {
         try {
             byte[] envelope = MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
-                    .put("formatVersion", FORMAT_VERSION)
+                    .put(
+                            "formatVersion",
+                            value instanceof Versioned versioned
+                                    ? versioned.getFormatVersion()
+                                    : ClusterFormat.INITIAL_VERSION)
                     .putPOJO("value", value)
                     .put("writeId", UUID.randomUUID().toString()));
             ByteString fields = ByteString.copyFrom(envelope, 0, envelope.length - 1);
@@ -94,13 +103,6 @@ public final class JsonObjects {
     public static <T> T decodeValue(String key, ByteString content, Class<T> type) {
         try {
             JsonNode root = MAPPER.readTree(content.newInput());
-            int formatVersion = root.path("formatVersion").asInt();
-            if (formatVersion != FORMAT_VERSION) {
-                throw new WharfException(
-                        SqlState.DATA_CORRUPTED,
-                        "object %s has format version %d, but this release reads version %d"
-                                .formatted(key, formatVersion, FORMAT_VERSION));
-            }
             if (root.has(CHECKSUM_FIELD)) {
                 int checksum = root.get(CHECKSUM_FIELD).asInt();
                 if (computeChecksum(content.substring(
@@ -110,6 +112,12 @@ public final class JsonObjects {
                             SqlState.DATA_CORRUPTED, "object %s does not match its checksum".formatted(key));
                 }
             }
+            int formatVersion = root.path("formatVersion").asInt();
+            if (formatVersion < ClusterFormat.INITIAL_VERSION) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED, "object %s has no valid formatVersion".formatted(key));
+            }
+            ClusterFormat.checkSupported("object " + key, formatVersion);
             return MAPPER.treeToValue(root.get("value"), type);
         } catch (IOException e) {
             throw new WharfException(

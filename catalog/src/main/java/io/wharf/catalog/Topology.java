@@ -1,7 +1,9 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.collect.FluentIterable;
 import com.google.common.hash.Hashing;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.charset.StandardCharsets;
@@ -26,13 +28,16 @@ import java.util.function.UnaryOperator;
  * @param nodes the nodes by id
  * @param databases the databases by id
  * @param maxRemovedIncarnation new nodes start above it, so that a removed node never repeats an incarnation
+ * @param formatVersion the {@link ClusterFormat} version, which only the head stores
  */
 public record Topology(
         long revision,
         SortedMap<String, NodeRecord> nodes,
         SortedMap<String, DatabaseRecord> databases,
-        long maxRemovedIncarnation) {
-    public static final Topology EMPTY = new Topology(0, new TreeMap<>(), new TreeMap<>(), 0);
+        long maxRemovedIncarnation,
+        @JsonIgnore int formatVersion) {
+    public static final Topology EMPTY =
+            new Topology(0, new TreeMap<>(), new TreeMap<>(), 0, ClusterFormat.LATEST_VERSION);
 
     public static final int WATCHER_COUNT = 3;
     private static final int MAX_SAME_GROUP_WATCHER_COUNT = 2;
@@ -40,6 +45,14 @@ public record Topology(
     public Topology {
         nodes = Collections.unmodifiableSortedMap(nodes);
         databases = Collections.unmodifiableSortedMap(databases);
+    }
+
+    public Topology withDatabases(SortedMap<String, DatabaseRecord> newDatabases) {
+        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation, formatVersion);
+    }
+
+    public Topology withFormatVersion(int newFormatVersion) {
+        return new Topology(revision, nodes, databases, maxRemovedIncarnation, newFormatVersion);
     }
 
     /** Returns the databases that are not dropped. */
@@ -181,6 +194,12 @@ public record Topology(
         return watchers.isEmpty() ? stopped : stopped.transferVacantLeases(watchers.getFirst());
     }
 
+    /** Marks the node {@code nodeId}, whose process is known to have exited, as stopped, unless it is up. */
+    public Topology recordExit(String nodeId) {
+        NodeRecord node = nodes.get(nodeId);
+        return node == null || node.isUp() ? this : putNode(node.withState(NodeRecord.State.STOPPED));
+    }
+
     /** Adds a database that {@code owner} holds in epoch 1. Repeating it with the same {@code id} changes nothing. */
     public Topology createDatabase(String id, String name, NodeRecord owner) {
         if (databases.containsKey(id)) {
@@ -195,21 +214,21 @@ public record Topology(
         }
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.put(id, new DatabaseRecord(id, name, owner.getGroupName(), Lease.createFor(owner, 1), false));
-        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
+        return withDatabases(newDatabases);
     }
 
     /** Applies {@code update} to each database that matches {@code filter}. */
     public Topology updateDatabases(Predicate<DatabaseRecord> filter, UnaryOperator<DatabaseRecord> update) {
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.replaceAll((id, database) -> filter.test(database) ? update.apply(database) : database);
-        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
+        return withDatabases(newDatabases);
     }
 
     /** Forgets a dropped database whose objects have been reclaimed. */
     public Topology removeDatabase(String id) {
         SortedMap<String, DatabaseRecord> newDatabases = new TreeMap<>(databases);
         newDatabases.remove(id);
-        return new Topology(revision, nodes, newDatabases, maxRemovedIncarnation);
+        return withDatabases(newDatabases);
     }
 
     /** Removes {@code node} if it is down and unchanged. The last node of a group stays, because grants refer to the group. */
@@ -220,7 +239,12 @@ public record Topology(
                 && newNodes.values().stream()
                         .anyMatch(other -> other.getGroupName().equals(node.getGroupName()));
         return removable
-                ? new Topology(revision, newNodes, databases, Math.max(maxRemovedIncarnation, node.incarnation()))
+                ? new Topology(
+                        revision,
+                        newNodes,
+                        databases,
+                        Math.max(maxRemovedIncarnation, node.incarnation()),
+                        formatVersion)
                 : this;
     }
 
@@ -246,7 +270,7 @@ public record Topology(
     private Topology putNode(NodeRecord node) {
         SortedMap<String, NodeRecord> newNodes = new TreeMap<>(nodes);
         newNodes.put(node.getNodeId(), node);
-        return new Topology(revision, newNodes, databases, maxRemovedIncarnation);
+        return new Topology(revision, newNodes, databases, maxRemovedIncarnation, formatVersion);
     }
 
     private Topology transferVacantLeases(NodeRecord holder) {

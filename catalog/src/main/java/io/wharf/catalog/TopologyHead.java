@@ -1,8 +1,11 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.wharf.common.ClusterFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the nodes that are not in the base or differ from it
  * @param databases the databases that are not in the base or differ from it
  * @param baseKey the key of the base, or null if the base is empty
+ * @param clusterFormatVersion absent at {@link ClusterFormat#INITIAL_VERSION}, whose releases refuse unknown fields
  */
 record TopologyHead(
         long revision,
@@ -22,7 +26,9 @@ record TopologyHead(
         long maxRemovedIncarnation,
         @Nullable String baseKey,
         @Nullable List<String> removedNodeIds,
-        @Nullable List<String> removedDatabaseIds) {
+        @Nullable List<String> removedDatabaseIds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterFormatVersion)
+        implements JsonObjects.Versioned {
 
     static TopologyHead computeDifference(Topology topology, @Nullable String baseKey, Topology base) {
         return new TopologyHead(
@@ -34,7 +40,13 @@ record TopologyHead(
                 List.copyOf(
                         Sets.difference(base.nodes().keySet(), topology.nodes().keySet())),
                 List.copyOf(Sets.difference(
-                        base.databases().keySet(), topology.databases().keySet())));
+                        base.databases().keySet(), topology.databases().keySet())),
+                topology.formatVersion() == ClusterFormat.INITIAL_VERSION ? null : topology.formatVersion());
+    }
+
+    @Override
+    public int getFormatVersion() {
+        return Objects.requireNonNullElse(clusterFormatVersion, ClusterFormat.INITIAL_VERSION);
     }
 
     Topology applyToBase(Topology base) {
@@ -42,7 +54,8 @@ record TopologyHead(
                 revision,
                 mergeRecords(base.nodes(), nodes, removedNodeIds),
                 mergeRecords(base.databases(), databases, removedDatabaseIds),
-                maxRemovedIncarnation);
+                maxRemovedIncarnation,
+                getFormatVersion());
     }
 
     int countDifferences() {

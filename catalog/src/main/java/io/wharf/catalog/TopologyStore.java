@@ -53,7 +53,11 @@ final class TopologyStore {
                 return head;
             }
             result[0] = new Topology(
-                    current.revision() + 1, updated.nodes(), updated.databases(), updated.maxRemovedIncarnation());
+                    current.revision() + 1,
+                    updated.nodes(),
+                    updated.databases(),
+                    updated.maxRemovedIncarnation(),
+                    updated.formatVersion());
             return createHead(result[0], head.baseKey());
         });
         return result[0];

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.WharfException;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
@@ -149,7 +150,7 @@ class CatalogTest {
                             false,
                             number));
         }
-        Topology full = new Topology(1, nodes, new TreeMap<>(), 0);
+        Topology full = new Topology(1, nodes, new TreeMap<>(), 0, ClusterFormat.LATEST_VERSION);
         NodeAddress address = new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2);
         assertThatThrownBy(() -> full.registerNode(address)).hasMessageContaining("limit of 8191 compute nodes");
         assertThat(full.stopNode(nodes.get("dev-7"))
@@ -206,10 +207,10 @@ class CatalogTest {
 
     @Test
     void refusesAnUnknownFormatVersion() {
-        store.putObject("catalog/topology", ByteString.copyFromUtf8("{\"formatVersion\":2,\"value\":{}}"));
+        store.putObject("catalog/topology", ByteString.copyFromUtf8("{\"formatVersion\":99,\"value\":{}}"));
         assertThatThrownBy(catalog::readTopology)
                 .isInstanceOf(WharfException.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 99");
     }
 
     private Lease readLease() {

@@ -24,6 +24,8 @@ import io.wharf.commit.replica.Relay;
 import io.wharf.commit.replica.Replica;
 import io.wharf.commit.replica.Replicas;
 import io.wharf.commit.replica.Subscriptions;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.ThreadScheduling;
 import io.wharf.common.WharfException;
@@ -139,6 +141,15 @@ public final class CommitService implements AutoCloseable {
 
     public CommitEnvironment getEnvironment() {
         return node.environment();
+    }
+
+    /** Like {@link ClusterFormat#requireFeature}, but it reads the catalog before it refuses. */
+    public void requireFeature(FormatFeature feature) {
+        ClusterFormat format = getEnvironment().getClusterFormat();
+        if (!format.allowsFeature(feature)) {
+            node.membership().refreshTopology(Duration.ZERO);
+        }
+        format.requireFeature(feature);
     }
 
     /** Returns the server on the node's RPC port. Other services may register method ids from 100. */

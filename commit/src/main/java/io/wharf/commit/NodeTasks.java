@@ -7,6 +7,7 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.node.WriteProbe;
 import io.wharf.commit.owner.LeaseTransfers;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
@@ -75,7 +76,8 @@ final class NodeTasks implements AutoCloseable {
                         System.currentTimeMillis(),
                         ProcessHandle.current().pid(),
                         node.owners().getCommitRequestBytes(),
-                        node.owners().getOwnedVersions())));
+                        node.owners().getOwnedVersions(),
+                        ClusterFormat.LATEST_VERSION)));
     }
 
     /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */

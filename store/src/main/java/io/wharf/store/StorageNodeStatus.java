@@ -1,5 +1,6 @@
 package io.wharf.store;
 
+import io.wharf.common.ClusterFormat;
 import io.wharf.store.proto.NodeStatus;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
  * @param counters totals since its start: one for each kind of request, and {@code client_requests} for the sum
  *     of the kinds that clients send
  * @param recoveryCause why the node is recovering, or an empty string
+ * @param supportedFormatVersion the highest cluster format version that its release supports
  */
 public record StorageNodeStatus(
         State state,
@@ -20,7 +22,8 @@ public record StorageNodeStatus(
         List<Integer> excludedNodes,
         long usableBytes,
         Map<String, Long> counters,
-        String recoveryCause) {
+        String recoveryCause,
+        int supportedFormatVersion) {
     public enum State {
         /** The node is waiting for its peers, copying records or blobs from them, or verifying its disk. */
         RECOVERING,
@@ -34,7 +37,8 @@ public record StorageNodeStatus(
                 List.copyOf(status.getExcludedNodesList()),
                 status.getUsableBytes(),
                 new TreeMap<>(status.getCountersMap()),
-                status.getRecoveryCause());
+                status.getRecoveryCause(),
+                Math.max(status.getSupportedFormatVersion(), ClusterFormat.INITIAL_VERSION));
     }
 
     public long getCounter(String name) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.ReadAdmission;
@@ -85,6 +86,7 @@ public final class TableStorage implements AutoCloseable {
         }
     }
 
+    private final ClusterFormat clusterFormat;
     private final Options options;
     private final ObjectTransfers transfers;
     private final ParquetFiles parquetFiles;
@@ -105,8 +107,14 @@ public final class TableStorage implements AutoCloseable {
     private volatile UploadListener uploadListener = (_, _) -> {};
     private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
 
-    /** {@code duckDb} must allow access to the directory of {@code options}. The caller closes it and the store. */
+    /** Opens the tables of a cluster that has the latest format. */
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options) {
+        this(store, duckDb, options, ClusterFormat.createLatest());
+    }
+
+    /** {@code duckDb} must allow access to the directory of {@code options}. The caller closes it and the store. */
+    public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options, ClusterFormat clusterFormat) {
+        this.clusterFormat = clusterFormat;
         this.options = options;
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
@@ -202,6 +210,10 @@ public final class TableStorage implements AutoCloseable {
         transferWorkers.close();
         indexReaders.close();
         keyFilterWorker.close();
+    }
+
+    public ClusterFormat getClusterFormat() {
+        return clusterFormat;
     }
 
     public Options getOptions() {

@@ -1,6 +1,7 @@
 package io.wharf.commit.node;
 
 import com.google.common.base.Ticker;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
@@ -29,5 +30,9 @@ public record CommitEnvironment(
                 Ticker.systemTicker(),
                 new ClusterClock(InstantSource.system(), Ticker.systemTicker()),
                 PeerInterceptor.NONE);
+    }
+
+    public ClusterFormat getClusterFormat() {
+        return tableStorage.getClusterFormat();
     }
 }

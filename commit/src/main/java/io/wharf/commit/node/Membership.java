@@ -53,6 +53,7 @@ public final class Membership {
                 () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
         int processToken = ThreadLocalRandom.current().nextInt();
         this.topology = catalog.updateTopology(current -> current.registerNode(address, processToken));
+        environment.getClusterFormat().raiseVersion(topology.formatVersion());
         this.node = Objects.requireNonNull(topology.nodes().get(address.nodeId()));
         this.stableAtNanos = computeStableTime();
     }
@@ -180,6 +181,7 @@ public final class Membership {
     }
 
     private void installTopology(Topology newTopology) {
+        environment.getClusterFormat().raiseVersion(newTopology.formatVersion());
         synchronized (this) {
             if (newTopology.revision() <= topology.revision()) {
                 return;

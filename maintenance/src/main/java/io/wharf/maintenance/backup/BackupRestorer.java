@@ -9,7 +9,6 @@ import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Lease;
-import io.wharf.catalog.Topology;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -69,8 +68,7 @@ public final class BackupRestorer {
             return object;
         });
         catalog.updateAccessPolicy(_ -> policyUpdate.apply(manifest.policy()));
-        catalog.updateTopology(topology ->
-                new Topology(topology.revision(), topology.nodes(), records, topology.maxRemovedIncarnation()));
+        catalog.updateTopology(topology -> topology.withDatabases(records));
         // Until then, a process of a cluster that was deleted from this storage may still acknowledge commits.
         Uninterruptibles.sleepUninterruptibly(ClusterStore.CONFIRMATION_VALIDITY.minus(sinceClaim.elapsed()));
         identity.finishRestore(storage);

@@ -1,19 +1,23 @@
 package io.wharf.server.cli;
 
+import io.wharf.common.ClusterFormat;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.LocalCluster;
 import io.wharf.server.local.LocalNode;
 import io.wharf.server.local.StatusReport;
 import io.wharf.server.node.ComputeNode;
+import io.wharf.server.node.UpgradeFinalizer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -110,6 +114,28 @@ final class ClusterCommand {
             throws IOException {
         cluster.getCluster().removeNode(nodeId);
         getOutput().println("Node " + nodeId + " is removed.");
+    }
+
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Lets any cluster write the formats of this release, once all nodes run it. Earlier releases can then no longer open it.")
+    void finalizeUpgrade(
+            @ArgGroup(multiplicity = "1") ClusterTarget target,
+            @Option(
+                            names = "--ignore-node",
+                            paramLabel = "NODE_ID",
+                            description = "A node whose process has exited, and whose release is not checked.")
+                    @Nullable
+                    Set<String> ignoredNodeIds)
+            throws IOException {
+        int previousVersion = UpgradeFinalizer.finalizeUpgrade(
+                target.readConfiguration(), Objects.requireNonNullElse(ignoredNodeIds, Set.of()));
+        getOutput()
+                .printf(
+                        "The cluster format version is %s %d.%n",
+                        previousVersion == ClusterFormat.LATEST_VERSION ? "already" : "now",
+                        ClusterFormat.LATEST_VERSION);
     }
 
     static void printConnectionCommands(

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Topology;
+import io.wharf.common.ClusterFormat;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
@@ -44,7 +45,8 @@ final class ClusterTarget {
         closer.register(connection::close);
         ClusterStore store = ClusterStore.openExisting(connection.getStore());
         Catalog catalog = new Catalog(store);
-        if (catalog.readTopology().equals(Topology.EMPTY)
+        Topology topology = catalog.readTopology();
+        if (topology.equals(Topology.EMPTY)
                 || catalog.readAccessPolicy().roles().isEmpty()) {
             throw new UsageException(
                     "the storage holds no cluster, or catalog/topology or catalog/access-policy is missing from it");
@@ -53,8 +55,11 @@ final class ClusterTarget {
         closer.register(() -> Directories.deleteDirectory(cacheDirectory));
         DuckDbInstance duckDb = ComputeNode.openFileCodec(cacheDirectory);
         closer.register(duckDb::close);
-        TableStorage tables =
-                new TableStorage(store, duckDb, TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES));
+        TableStorage tables = new TableStorage(
+                store,
+                duckDb,
+                TableStorage.Options.createDefault(cacheDirectory, CACHE_BYTES),
+                new ClusterFormat(topology.formatVersion()));
         closer.register(tables::close);
         return new Storage(store, tables);
     }

@@ -1,10 +1,8 @@
 package io.wharf.server.local;
 
 import io.wharf.catalog.ClusterStatus;
-import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
-import io.wharf.catalog.Topology;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
@@ -26,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and stops a cluster whose nodes are processes on this machine. */
@@ -223,20 +220,7 @@ public final class LocalCluster {
     /** Marks an evicted node whose process has exited as stopped, so that the console no longer reports it as failed. */
     private void recordShutdown(String nodeId) throws IOException {
         try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
-            var _ = connection.openCatalog().updateTopology(topology -> {
-                TreeMap<String, NodeRecord> nodes = new TreeMap<>(topology.nodes());
-                nodes.computeIfPresent(
-                        nodeId,
-                        (_, node) -> node.isUp()
-                                ? node
-                                : new NodeRecord(
-                                        node.address(),
-                                        node.incarnation(),
-                                        NodeRecord.State.STOPPED,
-                                        node.recovered(),
-                                        node.number()));
-                return new Topology(topology.revision(), nodes, topology.databases(), topology.maxRemovedIncarnation());
-            });
+            var _ = connection.openCatalog().updateTopology(topology -> topology.recordExit(nodeId));
         }
     }
 

@@ -17,6 +17,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.RegistrationCheck;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcTransport;
@@ -182,8 +183,12 @@ public record ComputeNode(
         Path cacheDirectory = cache.path();
         long cacheBytes = cache.computeCacheBytes(configuration.compute().cacheMb(), CACHE_DISK_DIVISOR);
         DuckDbInstance duckDb = runtime.addService(openFileCodec(cacheDirectory));
-        return runtime.addService(
-                new TableStorage(store, duckDb, TableStorage.Options.createDefault(cacheDirectory, cacheBytes)));
+        // The node's registration raises the format to that of the topology.
+        return runtime.addService(new TableStorage(
+                store,
+                duckDb,
+                TableStorage.Options.createDefault(cacheDirectory, cacheBytes),
+                new ClusterFormat(ClusterFormat.INITIAL_VERSION)));
     }
 
     /** Opens the DuckDB instance that only decodes the unpaged Parquet files in {@code cacheDirectory}. */

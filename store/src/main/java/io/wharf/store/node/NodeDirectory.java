@@ -3,6 +3,7 @@ package io.wharf.store.node;
 import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.wharf.common.ClusterFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -26,6 +27,7 @@ final class NodeDirectory {
 
     private final StorageNodeConfig config;
     private final Supplier<Long> usableBytes;
+    private final ClusterFormat clusterFormat;
 
     /** Creates the directory and its identity file if needed, and verifies that it belongs to the configured node. */
     NodeDirectory(StorageNodeConfig config) throws IOException {
@@ -33,6 +35,12 @@ final class NodeDirectory {
         Files.createDirectories(config.directory());
         FileStore fileStore = Files.getFileStore(config.directory());
         usableBytes = Suppliers.memoizeWithExpiration(() -> readUsableBytes(fileStore), Duration.ofMillis(50));
+        clusterFormat = new ClusterFormat(
+                Files.exists(getClusterFormatFile())
+                        ? Integer.parseInt(
+                                Files.readString(getClusterFormatFile()).strip())
+                        : ClusterFormat.INITIAL_VERSION);
+        ClusterFormat.checkSupported("directory " + config.directory(), clusterFormat.getVersion());
         if (!Files.exists(getIdentityFile())) {
             writeIdentity("");
         }
@@ -46,6 +54,25 @@ final class NodeDirectory {
     /** Records that this node is one of those with which a new cluster is formatted. */
     void markFormatted() throws IOException {
         writeIdentity(" of " + config.listStorageNodes().size());
+        raiseClusterFormat(ClusterFormat.LATEST_VERSION);
+    }
+
+    /** A directory that began empty has the initial version until the node has learned the shard map. */
+    ClusterFormat getClusterFormat() {
+        return clusterFormat;
+    }
+
+    /** Stores {@code version} if it is higher, so that the next start knows it before it opens the records. */
+    void raiseClusterFormat(int version) throws IOException {
+        if (version > clusterFormat.getVersion()) {
+            ClusterFormat.checkSupported("the shard map", version);
+            replaceFile(getClusterFormatFile(), Integer.toString(version));
+            clusterFormat.raiseVersion(version);
+        }
+    }
+
+    private Path getClusterFormatFile() {
+        return config.directory().resolve("CLUSTER_FORMAT");
     }
 
     /** Returns the node count of the new cluster for which the directory was formatted, or empty if it began empty. */
@@ -64,9 +91,13 @@ final class NodeDirectory {
     }
 
     private void writeIdentity(String suffix) throws IOException {
-        Path temporaryFile = config.directory().resolve("IDENTITY.tmp");
-        syncPath(Files.writeString(temporaryFile, formatIdentity(suffix) + "\n"));
-        Files.move(temporaryFile, getIdentityFile(), StandardCopyOption.ATOMIC_MOVE);
+        replaceFile(getIdentityFile(), formatIdentity(suffix));
+    }
+
+    private void replaceFile(Path file, String line) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        syncPath(Files.writeString(temporaryFile, line + "\n"));
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(config.directory());
         syncPath(config.directory().toAbsolutePath().resolve(".."));
     }

@@ -1,8 +1,10 @@
 package io.wharf.store.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.common.ClusterFormat;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.NodeStatus;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.ShardLayout;
@@ -25,6 +27,8 @@ final class NodeRuntime implements AutoCloseable {
     private static final Duration RECLAIM_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CONTENT_RECLAIM_INTERVAL = Duration.ofSeconds(10);
     private static final Duration SEQUENCE_SYNC_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration FORMAT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private interface DiskTask {
         void runTask() throws IOException;
@@ -72,6 +76,13 @@ final class NodeRuntime implements AutoCloseable {
         tasks = new NodeTasks(
                 environment, config.nodeAddresses().keySet(), replicas, config.taskSettings(), this::startThread);
         tasks.startTasks();
+        startThread(
+                "format",
+                () -> repeatTask(
+                        FORMAT_CHECK_INTERVAL,
+                        () -> directory.raiseClusterFormat(replicas.findMap()
+                                .map(ShardMap::getFormatVersion)
+                                .orElse(0))));
         Scrubber scrubber = new Scrubber(config, replicas, blobs, environment, this::reportSuspectBlob);
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
         ContentEraser eraser = new ContentEraser(directory, rows, tasks::isUp);
@@ -104,6 +115,7 @@ final class NodeRuntime implements AutoCloseable {
         Optional<String> recoveryCause = findRecoveryCause();
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setUp(recoveryCause.isEmpty())
+                .setSupportedFormatVersion(ClusterFormat.LATEST_VERSION)
                 .setEpochMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
                 .setRecoveryCause(recoveryCause.orElse(""))
                 .setUsableBytes(directory.getUsableBytes())

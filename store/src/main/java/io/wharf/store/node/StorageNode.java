@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.ThreadScheduling;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.common.rpc.RpcTransport;
@@ -67,7 +68,9 @@ public final class StorageNode implements AutoCloseable {
                 throw new IllegalStateException(
                         "cannot format " + config.directory() + ": it already holds storage records");
             }
-            ShardLayout layout = ShardLayout.createInitial(nodeCount);
+            ShardLayout layout = new ShardLayout(ShardLayout.createInitial(nodeCount).getMap().toBuilder()
+                    .setFormatVersion(ClusterFormat.LATEST_VERSION)
+                    .build());
             directory.markFormatted();
             try (RocksRowStore rows = new RocksRowStore(directory)) {
                 NodeRows.formatRows(layout, config.nodeIndex(), rows);

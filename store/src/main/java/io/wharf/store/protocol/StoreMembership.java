@@ -28,6 +28,19 @@ public final class StoreMembership {
         return register.readLayout();
     }
 
+    /** Raises the cluster format version of the shard map to at least {@code formatVersion}. */
+    public void raiseFormatVersion(int formatVersion) {
+        for (RetryTimer timer = new RetryTimer(router, MapRegister.KEY); ; timer.awaitRetry()) {
+            ShardMap map = register.readLayout().getMap();
+            ShardMap.Builder nextMap =
+                    map.toBuilder().setVersion(map.getVersion() + 1).setFormatVersion(formatVersion);
+            if (map.getFormatVersion() >= formatVersion
+                    || register.tryWriteMap(ShardLayout.buildWithClusterId(nextMap, router.getEnvironment()))) {
+                return;
+            }
+        }
+    }
+
     /** Adds the node that runs with {@code index} at {@code address}, a {@code host:port}. */
     public void addNode(int index, String address) {
         changeNode(index, layout -> {

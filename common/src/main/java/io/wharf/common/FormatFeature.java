@@ -1,0 +1,27 @@
+package io.wharf.common;
+
+/** A stored format or message that the releases below its {@link ClusterFormat} version cannot read. */
+public enum FormatFeature {
+    STORED_INDEXES(2, "a stored index"),
+
+    STORAGE_DIRECTORY_5(2, "storage directory format 5"),
+
+    DATA_BUCKET(2, "storing table data in a bucket beside storage nodes");
+
+    private final int formatVersion;
+    private final String description;
+
+    FormatFeature(int formatVersion, String description) {
+        this.formatVersion = formatVersion;
+        this.description = description;
+    }
+
+    /** Returns the lowest cluster format version that allows the feature. */
+    public int getFormatVersion() {
+        return formatVersion;
+    }
+
+    String getDescription() {
+        return description;
+    }
+}
