@@ -331,7 +331,7 @@ public final class CommitService implements AutoCloseable {
                 .count();
     }
 
-    /** Names the databases that no other node can flush, which this one follows whatever heap they take. */
+    /** Names the databases that no other node can flush, whose unflushed rows this one spills instead of refusing them. */
     public void setMaintainedDatabases(Set<String> databaseIds) {
         node.replicas().setMaintainedDatabases(databaseIds);
     }

@@ -60,6 +60,7 @@ final class NodeTasks implements AutoCloseable {
         scheduleTask("owner checks", interval.dividedBy(5), () -> {
             node.membership().requestRefresh(interval.multipliedBy(2));
             node.owners().runPeriodicChecks();
+            node.replicas().updateMemoryAccount();
             node.relay().removeUnusedDatabases();
             node.subscriptions().reconcileSubscriptions();
         });
@@ -86,6 +87,7 @@ final class NodeTasks implements AutoCloseable {
         scheduler.shutdown();
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(
                 scheduler, node.getOptions().responseTimeout());
+        node.replicas().getMemoryAccount().setUsedBytes(0);
     }
 
     /** A node that cannot commit does not renew, so that its watchers move its leases. */

@@ -103,6 +103,7 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
     private final MemoryLimiter encodingMemory;
+    private final MemoryLimiter checkpointMemory = new MemoryLimiter(MemoryUse.CHECKPOINT_CHUNKS.getLimitBytes());
     private final AtomicLong unendedFileBytes = new AtomicLong();
     private volatile UploadListener uploadListener = (_, _) -> {};
     private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
@@ -332,6 +333,10 @@ public final class TableStorage implements AutoCloseable {
     /** Bounds the row groups that are being encoded, each of which needs two more copies of a column. */
     public MemoryLimiter getEncodingMemory() {
         return encodingMemory;
+    }
+
+    public MemoryLimiter getCheckpointMemory() {
+        return checkpointMemory;
     }
 
     /** Waits for room in the write buffer, and returns the action that releases it. */

@@ -39,6 +39,7 @@ import java.util.stream.LongStream;
  */
 final class ModelSimulation {
     private static final int KEY_COUNT = 400;
+    private static final int SPILL_INTERVAL = 13;
 
     /** A way to spell the model's key numbers as SQL values. */
     record KeyShape(List<SqlType> types, LongFunction<List<Object>> createKey) {}
@@ -59,6 +60,7 @@ final class ModelSimulation {
     private DatabaseState follower;
     private Checkpoint checkpoint;
     private long nextValue;
+    private int stepCount;
 
     ModelSimulation(TestDatabase database, KeyShape shape, long seed) {
         this.database = database;
@@ -87,6 +89,9 @@ final class ModelSimulation {
         } else {
             checkpoint = Checkpoint.write(random.nextBoolean() ? follower : database.head, checkpoint);
             restartFollower();
+        }
+        if (++stepCount % SPILL_INTERVAL == 0) {
+            follower = follower.spillTails(0);
         }
         assertContent(database.head, committedRows);
         assertThat(database.scanTable(follower)).isEqualTo(database.scanTable(database.head));

@@ -9,11 +9,11 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.StateCheckpoint;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.LoadBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the checkpoints of one log. A checkpoint counts once the log's root names it. */
@@ -88,12 +88,12 @@ public final class Checkpoints {
                 .orElse(List.of());
     }
 
-    static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage, LongConsumer sizeListener) {
-        return loadHead(log, readManifest(log, root), tableStorage, sizeListener);
+    static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage, LoadBudget budget) {
+        return loadHead(log, readManifest(log, root), tableStorage, budget);
     }
 
     static Optional<LogHead> findCheckpoint(ManifestLog log, String key, TableStorage tableStorage) {
-        return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage, _ -> {}));
+        return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage, LoadBudget.UNLIMITED));
     }
 
     /** Returns the time of the checkpoint's last entry, or empty if the checkpoint has been deleted or has no time. */
@@ -104,9 +104,8 @@ public final class Checkpoints {
     }
 
     private static LogHead loadHead(
-            ManifestLog log, CheckpointManifest manifest, TableStorage tableStorage, LongConsumer sizeListener) {
-        DatabaseState state =
-                Checkpoint.readState(tableStorage, log.getDatabasePrefix(), parseState(manifest), sizeListener);
+            ManifestLog log, CheckpointManifest manifest, TableStorage tableStorage, LoadBudget budget) {
+        DatabaseState state = Checkpoint.readState(tableStorage, log.getDatabasePrefix(), parseState(manifest), budget);
         return new LogHead(
                 state.withVersion(manifest.getVersion()),
                 manifest.getEpoch(),

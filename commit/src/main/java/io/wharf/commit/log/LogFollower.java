@@ -5,11 +5,14 @@ import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.WharfException;
 import io.wharf.table.TableStorage;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.LoadBudget;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the newest known head of one log, and advances it from storage or from entries that are known to be durable. */
@@ -31,6 +34,11 @@ public final class LogFollower {
     private final ReentrantLock applyLock = new ReentrantLock();
     private final ReentrantLock headLock = new ReentrantLock();
     private final Condition headAdvanced = headLock.newCondition();
+    private final List<AtomicLong> loadSizes = new CopyOnWriteArrayList<>();
+
+    /** The heap of the unflushed rows that the last spill left. */
+    private volatile long unspillableBytes;
+
     private volatile LogHead head;
     private volatile @Nullable Refusal refusal;
     private volatile long advancedAtNanos = System.nanoTime();
@@ -62,6 +70,33 @@ public final class LogFollower {
 
     public LogHead getHead() {
         return head;
+    }
+
+    /** Returns the heap of the head, and of the checkpoints that are being loaded. */
+    public long getResidentBytes() {
+        return head.state().getResidentBytes()
+                + loadSizes.stream().mapToLong(AtomicLong::get).sum();
+    }
+
+    /** Moves the unflushed rows of {@code oldHead} to the local disk. The result replaces it if it is the current head. */
+    public LogHead spillTails(LogHead oldHead) {
+        LogHead spilled = oldHead.withState(oldHead.state().spillTails());
+        unspillableBytes = spilled.state().getTailHeapBytes();
+        headLock.lock();
+        try {
+            if (!head.isDropped() && head.getVersion() == spilled.getVersion()) {
+                head = spilled;
+            }
+        } finally {
+            headLock.unlock();
+        }
+        return spilled;
+    }
+
+    /** A spill visits all tables, so it waits for new rows of a sixteenth of the limit. */
+    private boolean isSpillDue(DatabaseState state) {
+        return limit.spillsRows(state.getResidentBytes())
+                && Math.abs(state.getTailHeapBytes() - unspillableBytes) > limit.getMaxBytes() / 16;
     }
 
     /** Declares that this node's owner installs the heads of {@code epoch}, so that no entry is applied twice. */
@@ -120,6 +155,9 @@ public final class LogFollower {
                 return;
             }
             LogHead next = current.applyEntry(entry, log);
+            if (isSpillDue(next.state())) {
+                next = spillTails(next);
+            }
             checkGrowth(current.state().getResidentBytes(), next.state().getResidentBytes());
             installHead(next);
         } finally {
@@ -173,13 +211,25 @@ public final class LogFollower {
     private LogHead loadCheckpoint(LogRoot root) {
         long oldBytes = head.state().getResidentBytes();
         AtomicLong loadedBytes = new AtomicLong();
-        return Checkpoints.readCheckpoint(log, root, tableStorage, addedBytes -> {
-            repeatRecentRefusal();
-            long newBytes = loadedBytes.addAndGet(addedBytes);
-            long earlierBytes = newBytes - addedBytes;
-            checkGrowth(
-                    earlierBytes + Math.min(3 * earlierBytes, oldBytes), newBytes + Math.min(3 * newBytes, oldBytes));
-        });
+        loadSizes.add(loadedBytes);
+        LongUnaryOperator addOldBytes = sizeBytes -> sizeBytes + Math.min(3 * sizeBytes, oldBytes);
+        try {
+            return Checkpoints.readCheckpoint(log, root, tableStorage, new LoadBudget() {
+                @Override
+                public void addBytes(long sizeBytes) {
+                    repeatRecentRefusal();
+                    long newBytes = loadedBytes.addAndGet(sizeBytes);
+                    checkGrowth(addOldBytes.applyAsLong(newBytes - sizeBytes), addOldBytes.applyAsLong(newBytes));
+                }
+
+                @Override
+                public boolean spillsRows(long sizeBytes) {
+                    return limit.spillsRows(oldBytes + loadedBytes.get() + sizeBytes);
+                }
+            });
+        } finally {
+            loadSizes.remove(loadedBytes);
+        }
     }
 
     private void readUpTo(long targetVersion) {

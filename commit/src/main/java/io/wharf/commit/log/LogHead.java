@@ -39,6 +39,19 @@ public record LogHead(
         return epoch == DROPPED_EPOCH;
     }
 
+    /** Returns this head with {@code equalState}, another representation of its state. */
+    LogHead withState(DatabaseState equalState) {
+        return new LogHead(
+                equalState,
+                epoch,
+                entryHash,
+                revokedUploads,
+                commitMicros,
+                uncertaintyAfterMicros,
+                clockSteps,
+                lastSharingVersion);
+    }
+
     /** Returns the header of the next entry. */
     public LogEntry.Builder startEntry(long entryEpoch) {
         return LogEntry.newBuilder()

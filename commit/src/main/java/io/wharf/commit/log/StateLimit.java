@@ -15,6 +15,11 @@ public interface StateLimit {
     /** Returns the current limit. A refusal under a lower one is obsolete. */
     long getMaxBytes();
 
+    /** Returns whether a state of {@code sizeBytes} moves its unflushed rows to the local disk, because it must not be refused. */
+    default boolean spillsRows(long sizeBytes) {
+        return false;
+    }
+
     /** Throws 53000 if the state may not grow from {@code oldBytes} to {@code newBytes}. */
     void checkGrowth(long oldBytes, long newBytes);
 }

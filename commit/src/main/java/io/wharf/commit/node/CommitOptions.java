@@ -1,5 +1,7 @@
 package io.wharf.commit.node;
 
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import java.time.Duration;
 
 /**
@@ -14,7 +16,7 @@ import java.time.Duration;
  * @param announcementTimeout how long a writer waits for other nodes to prefetch each 128 MiB of its files
  * @param checkpointInterval the longest time that a version stays without a checkpoint
  * @param maxTailBytes the unflushed bytes of one database above which its heaviest writing group gets 53000
- * @param maxResidentBytes the unflushed rows and deletion masks of all databases, above which the node refuses followed ones
+ * @param maxResidentBytes the unflushed rows and metadata of all databases, above which the node refuses followed ones
  */
 public record CommitOptions(
         Duration heartbeatInterval,
@@ -34,9 +36,9 @@ public record CommitOptions(
             Duration.ofSeconds(15),
             Duration.ofSeconds(3),
             Duration.ofSeconds(30),
-            Math.clamp(Runtime.getRuntime().maxMemory() / 12, 128L << 20, 768L << 20));
+            Math.clamp(MemoryPool.HEAP.getHeapBytes() / 12, 128L << 20, 768L << 20));
 
-    /** Sets {@code maxResidentBytes} to 40% of the heap. */
+    /** Sets {@code maxResidentBytes} to its share of the memory pool. */
     public CommitOptions(
             Duration heartbeatInterval,
             Duration failureTimeout,
@@ -55,7 +57,7 @@ public record CommitOptions(
                 announcementTimeout,
                 checkpointInterval,
                 maxTailBytes,
-                Runtime.getRuntime().maxMemory() / 5 * 2);
+                MemoryUse.DATABASE_STATES.getLimitBytes());
     }
 
     /** Returns how long a manifest put may take before the owner refuses writes and stops renewing its leases. */

@@ -46,14 +46,17 @@ final class BatchValidator {
     private final long maxTailBytes;
     private final TailLimit tailLimit;
     private final NodeTailLimit nodeTailLimit;
+    private final OwnedStateLimit.Share stateShare;
     private final ClusterClock clock;
 
     /** The start version of each aborted transaction that is still within its version window, by nonce. */
     private final Map<Long, Long> abortedTransactions = new HashMap<>();
 
-    BatchValidator(long maxTailBytes, NodeTailLimit nodeTailLimit, ClusterClock clock) {
+    BatchValidator(
+            long maxTailBytes, NodeTailLimit nodeTailLimit, OwnedStateLimit.Share stateShare, ClusterClock clock) {
         this.maxTailBytes = maxTailBytes;
         this.nodeTailLimit = nodeTailLimit;
+        this.stateShare = stateShare;
         this.clock = clock;
         this.tailLimit = new TailLimit(maxTailBytes);
     }
@@ -94,6 +97,8 @@ final class BatchValidator {
         Batch(LogHead head) {
             entry = head.startEntry(head.epoch());
             state = head.state();
+            // Full storage may have refused the previous batch.
+            stateShare.recordState(state);
             lastSharingVersion = head.lastSharingVersion();
             tailBytes = state.getTailBytes();
             refusedGroups = tailLimit.findRefusedGroups(tailBytes, state::getTailBytes);
@@ -160,7 +165,18 @@ final class BatchValidator {
                     Responses.createResponse(Status.STALE, "concurrent commits changed its tables");
                 case ChangeCheck.Valid _ -> {
                     DatabaseState oldState = state;
-                    state = state.applyChanges(pending.changes());
+                    DatabaseState newState = state.applyChanges(pending.changes());
+                    // A flush is never refused, since it is what frees memory.
+                    String reason = newState.getTailBytes() < oldState.getTailBytes()
+                                    && pending.changes().getRewritesCount() > 0
+                            ? null
+                            : stateShare.findRefusal(
+                                    oldState, newState, pending.changes().getSchemaChangesCount() > 0);
+                    if (reason != null) {
+                        yield nodeTailLimit.createRefusal(reason);
+                    }
+                    state = newState;
+                    stateShare.recordState(state);
                     if (!pending.sourceVersions().isEmpty()) {
                         entry.setPreviousSharingVersion(lastSharingVersion);
                     }
@@ -195,6 +211,11 @@ final class BatchValidator {
             OwnerRequest request = pending.request();
             if (refusedGroups.test(request.getGroupName()) && (!hasUploads || tailBytes > maxTailBytes * 3 / 2)) {
                 return nodeTailLimit.createRefusal("%d bytes of rows wait to be flushed".formatted(tailBytes));
+            }
+            // Refused only after they are applied, rows would make the next commit copy the open chunk.
+            String reason = stateShare.findMemoryRefusal();
+            if (reason != null) {
+                return nodeTailLimit.createRefusal(reason);
             }
             return nodeTailLimit.refusesWrite(request.getDatabaseId(), request.getGroupName(), hasUploads)
                     ? nodeTailLimit.createRefusal(

@@ -69,7 +69,7 @@ final class CommitLoop {
             Replica replica,
             LogHead head,
             Consumer<StoredEntry> durableEntryListener,
-            NodeTailLimit nodeTailLimit,
+            BatchValidator validator,
             CommitEnvironment environment,
             Executor executor) {
         this.replica = replica;
@@ -78,7 +78,7 @@ final class CommitLoop {
         this.executor = executor;
         this.ticker = environment.ticker();
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
-        this.validator = new BatchValidator(environment.options().maxTailBytes(), nodeTailLimit, environment.clock());
+        this.validator = validator;
         this.queue = new RequestQueue(ticker);
         this.reservation = new Reservation(ticker, () -> getHead().state());
         this.storageFullUntilNanos = ticker.read();

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Offers each lease that this node has declined for lack of heap to one node after another, until one has loaded the database and
- * taken it. If none does, this node takes over without a heap limit.
+ * taken it. If none does, this node takes over and spills the unflushed rows.
  */
 final class LeaseOffers {
     /** No further offer starts after this many response timeouts, since the database has no owner meanwhile. */
@@ -84,6 +84,8 @@ final class LeaseOffers {
             offer.call = sendOffer(candidate.get(), database)
                     .thenRunAsync(() -> membership.refreshTopology(Duration.ZERO), Thread::startVirtualThread);
         } else {
+            // If even that fails, the offers start again.
+            offers.remove(database);
             replicas.acceptDeclinedLease(database);
             owners.reconcileOwners();
         }

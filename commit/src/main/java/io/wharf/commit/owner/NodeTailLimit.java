@@ -2,6 +2,7 @@ package io.wharf.commit.owner;
 
 import io.wharf.commit.node.WriteProbe;
 import io.wharf.commit.proto.OwnerResponse;
+import io.wharf.table.state.DatabaseState;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -42,6 +43,15 @@ final class NodeTailLimit {
     synchronized void removeDatabase(String databaseId) {
         recordTailBytes(databaseId, 0);
         sharesByDatabaseId.remove(databaseId);
+    }
+
+    /** Returns the unflushed bytes of {@code state} that count: spilled rows do not. */
+    static long measureTail(DatabaseState state) {
+        return Math.min(state.getTailBytes(), state.getTailHeapBytes());
+    }
+
+    synchronized boolean isExceeded() {
+        return totalBytes > 2 * maxTailBytes;
     }
 
     synchronized long getTotalBytes() {

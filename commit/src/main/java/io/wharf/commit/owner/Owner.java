@@ -35,6 +35,7 @@ final class Owner {
     private final Replica replica;
     private final WriteProbe writeProbe;
     private final NodeTailLimit nodeTailLimit;
+    private final OwnedStateLimit.Share stateShare;
     private final CommitEnvironment environment;
     private final Executor executor;
     private final Subscribers subscribers;
@@ -53,12 +54,14 @@ final class Owner {
             Replica replica,
             WriteProbe writeProbe,
             NodeTailLimit nodeTailLimit,
+            OwnedStateLimit.Share stateShare,
             CommitEnvironment environment,
             Executor executor) {
         this.lease = lease;
         this.replica = replica;
         this.writeProbe = writeProbe;
         this.nodeTailLimit = nodeTailLimit;
+        this.stateShare = stateShare;
         this.environment = environment;
         this.executor = executor;
         this.subscribers = new Subscribers(replica.getDatabaseId(), false);
@@ -151,6 +154,7 @@ final class Owner {
     synchronized void stopOwner() {
         stopped = true;
         nodeTailLimit.removeDatabase(replica.getDatabaseId());
+        stateShare.close();
         if (loop != null) {
             loop.stopLoop();
         }
@@ -168,7 +172,9 @@ final class Owner {
             markBlocked();
             LogHead head = replica.getFollower().appendFence(lease.epoch());
             if (head.epoch() == lease.epoch()) {
-                startLoop(head);
+                recordTailBytes();
+                // The inherited rows must not make this node refuse the writes of its other databases.
+                startLoop(nodeTailLimit.isExceeded() ? replica.getFollower().spillTails(head) : head);
                 executor.execute(() -> recordTakeover(head.getVersion()));
             }
             return true;
@@ -215,7 +221,15 @@ final class Owner {
         if (!stopped) {
             replica.getFollower().setLocallyOwnedEpoch(lease.epoch());
             recordTailBytes();
-            loop = new CommitLoop(replica, head, this::handleDurableEntry, nodeTailLimit, environment, executor);
+            stateShare.recordState(head.state());
+            loop = new CommitLoop(
+                    replica,
+                    head,
+                    this::handleDurableEntry,
+                    new BatchValidator(
+                            environment.options().maxTailBytes(), nodeTailLimit, stateShare, environment.clock()),
+                    environment,
+                    executor);
             LOG.info(
                     "owning database {} in epoch {} from version {}",
                     replica.getDatabaseId(),
@@ -227,7 +241,8 @@ final class Owner {
     private synchronized void recordTailBytes() {
         if (!stopped) {
             nodeTailLimit.recordTailBytes(
-                    replica.getDatabaseId(), replica.getHead().state().getTailBytes());
+                    replica.getDatabaseId(),
+                    NodeTailLimit.measureTail(replica.getHead().state()));
         }
     }
 

@@ -38,6 +38,7 @@ public final class Owners {
     private final CommitEnvironment environment;
     private final Executor executor;
     private final NodeTailLimit nodeTailLimit;
+    private final OwnedStateLimit stateLimit;
     private final LongAdder commitRequestBytes = new LongAdder();
 
     /** An owner stays here until its lease changes or is declined, so that no epoch ever has two. */
@@ -56,6 +57,7 @@ public final class Owners {
         this.prefetcher = prefetcher;
         this.environment = environment;
         this.executor = executor;
+        this.stateLimit = new OwnedStateLimit(replicas.getMemoryAccount());
         this.nodeTailLimit = new NodeTailLimit(environment.options().maxTailBytes(), membership.getWriteProbe());
     }
 
@@ -81,6 +83,7 @@ public final class Owners {
                         replicas.openReplica(database.id()),
                         membership.getWriteProbe(),
                         nodeTailLimit,
+                        stateLimit.openShare(),
                         environment,
                         executor);
                 owners.put(database.id(), owner);

@@ -12,6 +12,9 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.SharedRefresh;
 import io.wharf.commit.replica.ReplicaHeapLimit.Priority;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -46,11 +49,12 @@ public final class Replicas {
     private final Executor executor;
     private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
     private final SharedRefresh pinPublication;
+    private final MemoryAccount account;
     private final Map<String, Lease> declinedLeases = new ConcurrentHashMap<>();
     private final Multiset<String> adoptedDatabaseIds = ConcurrentHashMultiset.create();
 
     /** The declined leases that no other node has taken. */
-    private final Map<String, Lease> unlimitedLeases = new ConcurrentHashMap<>();
+    private final Map<String, Lease> lastResortLeases = new ConcurrentHashMap<>();
 
     private volatile Set<String> maintainedDatabaseIds = Set.of();
 
@@ -65,6 +69,8 @@ public final class Replicas {
         this.membership = membership;
         this.environment = environment;
         this.executor = executor;
+        this.account = MemoryPool.HEAP.openAccount(
+                MemoryUse.DATABASE_STATES, environment.options().maxResidentBytes());
         this.pinPublication = new SharedRefresh(this::writePins, executor, environment.ticker());
     }
 
@@ -87,11 +93,7 @@ public final class Replicas {
                 environment,
                 executor,
                 this::publishPins,
-                new ReplicaHeapLimit(
-                        databaseId,
-                        replicas.values(),
-                        environment.options().maxResidentBytes(),
-                        () -> getPriority(databaseId)));
+                new ReplicaHeapLimit(databaseId, replicas.values(), account, () -> getPriority(databaseId)));
     }
 
     /** An owner that has fenced the log limits its writers instead, and a dropped database needs its fence. */
@@ -100,23 +102,34 @@ public final class Replicas {
         if (database == null) {
             return Priority.FOLLOWED;
         }
-        if (database.dropped() || isLastResort(database)) {
+        Replica replica = replicas.get(databaseId);
+        boolean isOwned = isOwned(databaseId);
+        if (isOwned
+                && replica != null
+                && replica.getHead().epoch() >= database.lease().epoch()) {
             return Priority.UNLIMITED;
         }
-        if (isOwned(databaseId)) {
-            Replica replica = replicas.get(databaseId);
-            return replica != null
-                            && replica.getHead().epoch() >= database.lease().epoch()
-                    ? Priority.UNLIMITED
-                    : Priority.REQUIRED;
+        if (database.dropped() || isLastResort(database)) {
+            return Priority.LAST_RESORT;
         }
-        return adoptedDatabaseIds.contains(databaseId) ? Priority.REQUIRED : Priority.FOLLOWED;
+        return isOwned || adoptedDatabaseIds.contains(databaseId) ? Priority.REQUIRED : Priority.FOLLOWED;
+    }
+
+    public MemoryAccount getMemoryAccount() {
+        return account;
+    }
+
+    /** Charges the memory pool with the current states. It runs periodically, so that commits share no counter. */
+    public void updateMemoryAccount() {
+        account.setUsedBytes(replicas.values().stream()
+                .mapToLong(replica -> replica.getFollower().getResidentBytes())
+                .sum());
     }
 
     /** Refusing a database that no other node can own or flush would stop its writes on all nodes. */
     private boolean isLastResort(DatabaseRecord database) {
         return maintainedDatabaseIds.contains(database.id())
-                || database.lease().equals(unlimitedLeases.get(database.id()));
+                || database.lease().equals(lastResortLeases.get(database.id()));
     }
 
     /** Runs {@code adoption} while the database has the heap limit of a takeover. */
@@ -140,9 +153,9 @@ public final class Replicas {
         return database.lease().equals(declinedLeases.get(database.id()));
     }
 
-    /** Lets this node take over for the declined lease of {@code database}, whatever heap that takes. */
+    /** Lets this node take over for the declined lease of {@code database}, as the last resort. */
     public void acceptDeclinedLease(DatabaseRecord database) {
-        unlimitedLeases.put(database.id(), database.lease());
+        lastResortLeases.put(database.id(), database.lease());
         declinedLeases.remove(database.id(), database.lease());
     }
 
@@ -151,8 +164,8 @@ public final class Replicas {
         return isDeclined(database)
                 || (isLastResort(database)
                         && replicas.values().stream()
-                                        .mapToLong(replica ->
-                                                replica.getHead().state().getResidentBytes())
+                                        .map(replica -> replica.getHead().state())
+                                        .mapToLong(state -> state.getTailBytes() + state.getMetadataBytes())
                                         .sum()
                                 > environment.options().maxResidentBytes());
     }
@@ -175,7 +188,7 @@ public final class Replicas {
 
     /** Forgets idle replicas that this node does not own, and starts to publish the pins of the others. */
     public void refreshPins() {
-        for (Map<String, Lease> leases : List.of(declinedLeases, unlimitedLeases)) {
+        for (Map<String, Lease> leases : List.of(declinedLeases, lastResortLeases)) {
             leases.keySet()
                     .removeIf(
                             databaseId -> !membership.getTopology().databases().containsKey(databaseId));

@@ -11,9 +11,6 @@ public final class MemoryAccount {
     /** The pool is charged in multiples of this, so that most changes do not touch its counters. */
     private static final long UNIT_BYTES = 256 << 10;
 
-    /** A full pool still grants this fraction of the limit, so that small requests continue. */
-    private static final int GUARANTEE_DIVISOR = 16;
-
     private final MemoryPool pool;
     private final MemoryUse use;
     private final long limitBytes;
@@ -24,7 +21,7 @@ public final class MemoryAccount {
         this.pool = pool;
         this.use = use;
         this.limitBytes = limitBytes;
-        this.guaranteedBytes = pool.getLimitBytes(use) / GUARANTEE_DIVISOR;
+        this.guaranteedBytes = pool.getGuaranteedBytes(use);
     }
 
     public long getUsedBytes() {
@@ -33,9 +30,12 @@ public final class MemoryAccount {
 
     /** Returns how much more the limit and the pool allow. It is negative above the limit. */
     public long getFreeBytes() {
-        long currentBytes = usedBytes.get();
-        return Math.min(
-                limitBytes - currentBytes, Math.max(guaranteedBytes - currentBytes, pool.getFreeBytes(use.getKind())));
+        return Math.min(limitBytes - usedBytes.get(), getGrantableBytes());
+    }
+
+    /** Returns how much more the pool allows, whatever the limit. */
+    public long getGrantableBytes() {
+        return Math.max(guaranteedBytes - usedBytes.get(), pool.getFreeBytes(use.getKind()));
     }
 
     public long getLimitBytes() {
@@ -77,6 +77,11 @@ public final class MemoryAccount {
     public void addBytes(long sizeBytes) {
         var _ = changeBytes(sizeBytes);
         pool.updateCacheCapacity();
+    }
+
+    /** Sets the size of memory that is measured instead of charged. One thread at a time may call it. */
+    public void setUsedBytes(long sizeBytes) {
+        addBytes(sizeBytes - usedBytes.get());
     }
 
     /** Returns the error 53000, which names the tighter one of the limit and the pool. */

@@ -24,7 +24,11 @@ public final class MemoryPool {
     /** The rest of the heap is for the garbage collector and for short-lived objects. */
     private static final int CAPACITY_PERCENT = 70;
 
+    /** Sessions leave this much to commits and flushes, and always a third of it more than those use. */
     private static final int RESERVE_PERCENT = 15;
+
+    /** A full pool still grants this fraction of each share of sessions, so that small requests continue. */
+    private static final int GUARANTEE_DIVISOR = 16;
 
     private final long heapBytes;
     private final long capacityBytes;
@@ -91,11 +95,17 @@ public final class MemoryPool {
         return use.getKind() == Kind.REVOCABLE ? caches.getSizeBytes(use) : bytesByUse.get(use.ordinal());
     }
 
+    long getGuaranteedBytes(MemoryUse use) {
+        return use.getKind() == Kind.COMMIT ? reserveBytes : getLimitBytes(use) / GUARANTEE_DIVISOR;
+    }
+
     /** Returns what accounts of {@code kind} may still charge. It is negative if the pool is overdrawn. */
     long getFreeBytes(Kind kind) {
         return capacityBytes
                 - sessionBytes.get()
-                - Math.max(commitBytes.get(), kind == Kind.SESSION ? reserveBytes : 0);
+                - (kind == Kind.SESSION
+                        ? Math.max(commitBytes.get() + reserveBytes / 3, reserveBytes)
+                        : commitBytes.get());
     }
 
     @SuppressWarnings("EnumOrdinal")

@@ -20,12 +20,14 @@ public enum MemoryUse {
     UNREAD_RESULTS(Kind.SESSION, 6, "unread results"),
     CONNECTION_BUFFERS(Kind.SESSION, 3, "buffers of idle connections"),
     OPEN_SNAPSHOTS(Kind.SESSION, 33, "the snapshots of open transactions"),
+    RELOADED_ROWS(Kind.SESSION, 25, "unflushed rows that were read back from disk"),
     JOIN_WINDOWS(Kind.SESSION, 12, "the source rows of key joins"),
     PAGE_READS(Kind.SESSION, 2, "pages that are being decoded"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
 
+    CHECKPOINT_CHUNKS(Kind.COMMIT, 10, "parts of checkpoints that are being read or written"),
     FILE_BUFFERS(Kind.COMMIT, 18, "the rows of bulk writes, flushes and compactions"),
-    DATABASE_STATES(Kind.COMMIT, 40, "the unflushed rows and deletion masks of the databases in use");
+    DATABASE_STATES(Kind.COMMIT, 40, "the unflushed rows and metadata of the databases in use");
 
     /** What happens to a purpose when the pool is full. */
     public enum Kind {

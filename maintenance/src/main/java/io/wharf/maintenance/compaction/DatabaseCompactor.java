@@ -5,6 +5,8 @@ import com.google.common.base.Ticker;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.store.StoreFullException;
@@ -244,7 +246,7 @@ final class DatabaseCompactor {
                     progress.fullStorageDelayNanos = RETRY_DELAY.toNanos();
                 }
             } catch (RuntimeException exception) {
-                if (kind == TaskKind.COMPACT && Throwables.getRootCause(exception) instanceof StoreFullException) {
+                if (kind == TaskKind.COMPACT && lacksSpace(exception)) {
                     delayNanos = progress.fullStorageDelayNanos;
                     progress.fullStorageDelayNanos =
                             Math.min(FULL_STORAGE_BACKOFF_FACTOR * delayNanos, MAX_FULL_STORAGE_DELAY.toNanos());
@@ -260,6 +262,13 @@ final class DatabaseCompactor {
                 keys.forEach(key -> progress.blockedUntilNanos.put(key, untilNanos));
             }
         });
+    }
+
+    /** Returns whether a compaction did not fit in storage, or its row id sets in the owner's heap. */
+    private static boolean lacksSpace(RuntimeException failure) {
+        return Throwables.getRootCause(failure) instanceof StoreFullException
+                || (failure instanceof WharfException refusal
+                        && refusal.getSqlState() == SqlState.INSUFFICIENT_RESOURCES);
     }
 
     private boolean isBlocked(TaskKey key, TableProgress progress) {

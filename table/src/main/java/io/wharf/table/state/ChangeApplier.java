@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.RowIdSpace;
@@ -11,6 +12,7 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -69,9 +71,18 @@ final class ChangeApplier {
                         "commit deletes a row of table %s that is not live"
                                 .formatted(original.getDefinition().name())));
         for (SegmentRecord file : write.getFilesList()) {
-            table = table.appendFile(RowIdSpace.BULK, storage, file.getFile(), TableSegment.decodeMask(file));
+            table = table.appendFile(RowIdSpace.BULK, storage, detachDescriptor(file), TableSegment.decodeMask(file));
         }
         return write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
+    }
+
+    /** The byte fields of a parsed commit share the memory of its whole log entry, which a descriptor must not retain. */
+    private static DataFileDescriptor detachDescriptor(SegmentRecord segment) {
+        try {
+            return DataFileDescriptor.parseFrom(segment.getFile().toByteArray());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException(exception);
+        }
     }
 
     private static TableState appendInlineRows(TableState table, TableWrite write) {
@@ -98,7 +109,7 @@ final class ChangeApplier {
         int movedRowCount = 0;
         for (SegmentRecord output : rewrite.getOutputsList()) {
             RowIdSet rowIds = RowIdSet.decodeSet(output.getRowIds());
-            StoredFile file = new StoredFile(storage, output.getFile(), rowIds, table.getKeyColumns());
+            StoredFile file = new StoredFile(storage, detachDescriptor(output), rowIds, table.getKeyColumns());
             TableSegment segment = new TableSegment(file, PagedMask.EMPTY).deleteIds(rowIds.subtract(liveIds));
             movedRowCount += segment.getLiveRowCount();
             tree = tree.putSegment(segment);

@@ -29,9 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,12 +114,11 @@ public final class Checkpoint {
 
     /** Downloads the chunks of {@code root}. An absent chunk is error 72000. */
     public static DatabaseState readState(TableStorage storage, String databasePrefix, StateCheckpoint root) {
-        return readState(storage, databasePrefix, root, _ -> {});
+        return readState(storage, databasePrefix, root, LoadBudget.UNLIMITED);
     }
 
-    /** The thread-safe {@code sizeListener} gets the resident bytes of each segment, and 0 before each download. It may throw. */
     public static DatabaseState readState(
-            TableStorage storage, String databasePrefix, StateCheckpoint root, LongConsumer sizeListener) {
+            TableStorage storage, String databasePrefix, StateCheckpoint root, LoadBudget budget) {
         FormatVersions.checkVersion("checkpoint", root.getFormatVersion(), FormatVersions.CHECKPOINT);
         DatabaseState state = DatabaseState.createEmpty(storage, databasePrefix).withVersion(root.getVersion());
         PersistentCatalog catalog = PersistentCatalog.EMPTY;
@@ -127,13 +126,16 @@ public final class Checkpoint {
             catalog = catalog.createSchema(schemaName);
         }
 
+        Set<SharedPages> chargedPages = ConcurrentHashMap.newKeySet();
         List<Supplier<TableState>> tableReads = new ArrayList<>();
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             RelationDefinition definition = DefinitionEncoding.decodeRelation(
                     DefinitionMigration.migrateRelation(relation.getDefinition(), root.getFormatVersion()));
+            long oldBytes = catalog.estimateHeapBytes();
             catalog = catalog.addRelation(definition, relation.getDefinitionVersion());
+            budget.addBytes(catalog.estimateHeapBytes() - oldBytes);
             if (definition instanceof TableDefinition table) {
-                tableReads.add(() -> readTable(storage, table, relation, sizeListener));
+                tableReads.add(() -> readTable(storage, table, relation, budget, chargedPages));
             }
         }
         for (List<Supplier<TableState>> group : Lists.partition(tableReads, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
@@ -172,19 +174,29 @@ public final class Checkpoint {
             TableStorage storage,
             TableDefinition definition,
             StateCheckpoint.Relation relation,
-            LongConsumer sizeListener) {
+            LoadBudget budget,
+            Set<SharedPages> chargedPages) {
         TableCounters counters = relation.getCounters();
         TableState table = TableState.createEmpty(definition)
                 .withCounters(TableState.decodeCounters(counters), counters.getChangeCount());
         List<List<TableSegment>> chunks = storage.getTransferWorkers()
-                .mapInParallel(relation.getChunksList(), object -> downloadChunk(storage, table, object, sizeListener));
+                .mapInParallel(
+                        relation.getChunksList(),
+                        object -> storage.getCheckpointMemory()
+                                .runTask(
+                                        TableChunks.COPY_COUNT * object.getSizeBytes(),
+                                        () -> downloadChunk(storage, table, object, budget, chargedPages)));
         return table.withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
                 table, chunks.stream().flatMap(List::stream).toList())));
     }
 
     private static List<TableSegment> downloadChunk(
-            TableStorage storage, TableState table, ObjectReference object, LongConsumer sizeListener) {
-        sizeListener.accept(0);
+            TableStorage storage,
+            TableState table,
+            ObjectReference object,
+            LoadBudget budget,
+            Set<SharedPages> chargedPages) {
+        budget.addBytes(0);
         CheckpointChunk chunk;
         try {
             chunk = CheckpointChunk.parseFrom(storage.getTransfers().downloadBytes(object));
@@ -194,12 +206,20 @@ public final class Checkpoint {
         }
         FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
         return chunk.getSegmentsList().stream()
-                .map(stored -> {
-                    TableSegment segment = decodeSegment(storage, table, stored);
-                    sizeListener.accept(segment.getMemoryBytes() + segment.getBitmapBytes());
-                    return segment;
-                })
+                .map(stored -> chargeSegment(storage, decodeSegment(storage, table, stored), budget, chargedPages))
                 .toList();
+    }
+
+    private static TableSegment chargeSegment(
+            TableStorage storage, TableSegment decoded, LoadBudget budget, Set<SharedPages> chargedPages) {
+        TableSegment segment = decoded.getMemoryBytes() > 0 && budget.spillsRows(decoded.getTailHeapBytes())
+                ? decoded.spillRows(storage, MemoryChunk.MIN_SPILLED_BYTES)
+                : decoded;
+        SharedPages pages = segment.getMask().findSharedPages();
+        budget.addBytes(segment.getTailHeapBytes()
+                + segment.getMetadataBytes()
+                + (pages != null && chargedPages.add(pages) ? pages.heapBytes : 0));
+        return segment;
     }
 
     static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of the longest {@link MemoryChunk} that shares them. Appending needs its monitor once it is shared. */
@@ -19,6 +20,7 @@ final class ChunkBuffer {
     private final Long2IntOpenHashMap columnIndexesById = new Long2IntOpenHashMap();
     private final Column[] columns;
     private int rowCount;
+    private boolean spilled;
 
     /** A column that is read in {@code predecessor} is decoded as it is appended here. */
     ChunkBuffer(List<ColumnDefinition> definitions, int capacity, @Nullable ChunkBuffer predecessor) {
@@ -31,6 +33,20 @@ final class ChunkBuffer {
             columns[columnIndex] = new Column(
                     definition.type(), capacity, predecessor == null ? null : predecessor.findColumn(definition));
         }
+    }
+
+    /** Returns a buffer that reads {@code rows}. Its row count is 0, so no chunk appends to it. */
+    static ChunkBuffer wrapSpilledRows(List<ColumnDefinition> definitions, SpilledRows rows) {
+        ChunkBuffer buffer = new ChunkBuffer(definitions, 0, null);
+        buffer.spilled = true;
+        IntStream.range(0, definitions.size())
+                .forEach(index -> buffer.columns[index].setReloader(
+                        () -> rows.readColumn(index, definitions.get(index).type())));
+        return buffer;
+    }
+
+    boolean isSpilled() {
+        return spilled;
     }
 
     List<ColumnDefinition> getDefinitions() {

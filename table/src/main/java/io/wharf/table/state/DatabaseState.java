@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -34,20 +35,14 @@ public final class DatabaseState implements DatabaseSnapshot {
     private final UploadScope scope;
     private final PersistentCatalog catalog;
     private final PMap<Long, TableState> tables;
-    private final long tailBytes;
-    private final long bitmapBytes;
+    private final SegmentSizes sizes;
 
     private DatabaseState(
-            UploadScope scope,
-            PersistentCatalog catalog,
-            PMap<Long, TableState> tables,
-            long tailBytes,
-            long bitmapBytes) {
+            UploadScope scope, PersistentCatalog catalog, PMap<Long, TableState> tables, SegmentSizes sizes) {
         this.scope = scope;
         this.catalog = catalog;
         this.tables = tables;
-        this.tailBytes = tailBytes;
-        this.bitmapBytes = bitmapBytes;
+        this.sizes = sizes;
     }
 
     /**
@@ -60,8 +55,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                 new UploadScope(storage, databasePrefix, 0),
                 PersistentCatalog.EMPTY.createSchema(DEFAULT_SCHEMA_NAME),
                 HashTreePMap.empty(),
-                0,
-                0);
+                SegmentSizes.EMPTY);
     }
 
     @Override
@@ -81,17 +75,46 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     /** Returns the decoded size of all tables' unflushed rows. */
     public long getTailBytes() {
-        return tailBytes;
+        return sizes.tailBytes();
     }
 
-    /** Returns {@link #getTailBytes} plus the size of the deletion masks and row id sets. */
+    /** Returns the heap that the unflushed rows take once they are decoded and indexed, without the spilled ones. */
+    public long getTailHeapBytes() {
+        return sizes.tailHeapBytes();
+    }
+
+    /** Returns the heap of the definitions, file descriptors, row id sets and deletion masks. */
+    public long getMetadataBytes() {
+        return sizes.metadataBytes() + catalog.estimateHeapBytes();
+    }
+
     public long getResidentBytes() {
-        return tailBytes + bitmapBytes;
+        return getTailHeapBytes() + getMetadataBytes();
     }
 
-    private long getBitmapBytes(long tableId) {
+    /** Returns an equal state whose unflushed rows are on the local disk, but for small chunks and those that the disk refuses. */
+    public DatabaseState spillTails() {
+        return spillTails(MemoryChunk.MIN_SPILLED_BYTES);
+    }
+
+    @VisibleForTesting
+    public DatabaseState spillTails(long minChunkBytes) {
+        DatabaseState state = this;
+        for (TableState table : tables.values()) {
+            List<TableSegment> chunks = table.getTree().listMemorySegments(RowIdSpace.BULK.firstId);
+            List<TableSegment> spilled = chunks.stream()
+                    .map(chunk -> chunk.spillRows(getStorage(), minChunkBytes))
+                    .toList();
+            if (!spilled.equals(chunks)) {
+                state = state.withTable(table.withTree(table.getTree().replaceSegments(spilled)));
+            }
+        }
+        return state;
+    }
+
+    private SegmentTree getTree(long tableId) {
         TableState table = tables.get(tableId);
-        return table == null ? 0 : table.getTree().getBitmapBytes();
+        return table == null ? SegmentTree.EMPTY : table.getTree();
     }
 
     /** Returns the size of the unflushed rows on this node, where the columns that nothing reads stay encoded. */
@@ -104,11 +127,7 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     public DatabaseState withVersion(long version) {
         return new DatabaseState(
-                new UploadScope(scope.storage(), scope.databasePrefix(), version),
-                catalog,
-                tables,
-                tailBytes,
-                bitmapBytes);
+                new UploadScope(scope.storage(), scope.databasePrefix(), version), catalog, tables, sizes);
     }
 
     /** Decides, without I/O, whether {@code changes} may be applied. They come from an ancestor of this state. */
@@ -233,17 +252,13 @@ public final class DatabaseState implements DatabaseSnapshot {
     }
 
     DatabaseState withCatalog(PersistentCatalog newCatalog) {
-        return new DatabaseState(scope, newCatalog, tables, tailBytes, bitmapBytes);
+        return new DatabaseState(scope, newCatalog, tables, sizes);
     }
 
     public DatabaseState withTable(TableState table) {
         long tableId = table.getDefinition().id();
         return new DatabaseState(
-                scope,
-                catalog,
-                tables.plus(tableId, table),
-                tailBytes - getTailBytes(tableId) + table.getTree().getMemoryBytes(),
-                bitmapBytes - getBitmapBytes(tableId) + table.getTree().getBitmapBytes());
+                scope, catalog, tables.plus(tableId, table), sizes.replaceTree(getTree(tableId), table.getTree()));
     }
 
     /** Applies {@code changes} without looking at rows, or throws the error that PostgreSQL reports for them. */
@@ -271,8 +286,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                         scope,
                         catalog,
                         tables.minus(relationId),
-                        tailBytes - getTailBytes(relationId),
-                        bitmapBytes - getBitmapBytes(relationId));
+                        sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY));
             default -> this;
         };
     }

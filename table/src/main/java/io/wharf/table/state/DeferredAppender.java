@@ -1,10 +1,12 @@
 package io.wharf.table.state;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,10 @@ abstract class DeferredAppender<B, V> {
     /** Guarded by buildLock. It stays set if a build fails part-way. */
     private boolean needsNewBuilder = true;
 
+    // Set only if the batches are on disk.
+    private @Nullable Supplier<V> reloader;
+    private volatile @Nullable WeakReference<V> reloaded;
+
     // Confined to the appending thread.
     private int rowCount;
     private int queuedBatchCount;
@@ -90,6 +96,34 @@ abstract class DeferredAppender<B, V> {
         }
     }
 
+    /** Makes an appender that is empty and not yet shared return the result of {@code newReloader}, which it holds weakly. */
+    final void setReloader(Supplier<V> newReloader) {
+        reloader = newReloader;
+    }
+
+    final boolean needsReload() {
+        return reloader != null && findReloadedView() == null;
+    }
+
+    private @Nullable V findReloadedView() {
+        WeakReference<V> reference = reloaded;
+        return reference == null ? null : reference.get();
+    }
+
+    private V reloadView(Supplier<V> source) {
+        buildLock.lock();
+        try {
+            V view = findReloadedView();
+            if (view == null) {
+                view = source.get();
+                reloaded = new WeakReference<>(view);
+            }
+            return view;
+        } finally {
+            buildLock.unlock();
+        }
+    }
+
     /** Like {@link #buildView}, and makes later appends build their batches at once. */
     final V readView(int minRowCount) {
         if (!usage.read) {
@@ -100,6 +134,9 @@ abstract class DeferredAppender<B, V> {
 
     /** Returns a view of at least {@code minRowCount} rows, which have been appended. */
     final V buildView(int minRowCount) {
+        if (reloader != null) {
+            return reloadView(reloader);
+        }
         if (countRows(built) < minRowCount) {
             buildLock.lock();
             try {

@@ -9,25 +9,38 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.SegmentData;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.key.AppendableKeyIndex;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An immutable prefix of an append-only buffer of rows with consecutive ids. Columns stay encoded until they are read. */
 public final class MemoryChunk implements MemoryRows, SegmentRows {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryChunk.class);
+
     // All running nodes seal a chunk after the same commit. The replay of a log does not depend on these limits.
     private static final int SEALING_ROW_COUNT = 60_000;
     private static final long SEALING_SIZE_BYTES = 16L << 20;
 
     /** Leaves room for the commit that seals a chunk. */
     private static final int FULL_CAPACITY = 65_000;
+
+    /** Each spilled chunk takes one of the 65,530 mappings that Linux allows a process by default. */
+    static final long MIN_SPILLED_BYTES = 128 << 10;
+
+    private static final long BYTES_PER_COLUMN = 800;
+    private static final long BYTES_PER_KEY = 20;
 
     private final ChunkBuffer buffer;
     private final ChunkKeyIndex keyIndex;
@@ -99,6 +112,37 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
         KeyBatch keys = KeyBatch.encodeKeys(keyValues);
         index.appendBatch(keys, keys.size());
         return keys.computeRange();
+    }
+
+    /** Returns the heap that the chunk takes once its columns and its key index are built. */
+    long estimateHeapBytes() {
+        long keyBytes = keyIndex.getKeyColumns().isEmpty() ? 0 : BYTES_PER_KEY * rowCount;
+        return BYTES_PER_COLUMN * (buffer.getDefinitions().size() + 1)
+                + (buffer.isSpilled() ? 0 : sizeBytes + keyBytes);
+    }
+
+    boolean isSpilled() {
+        return buffer.isSpilled();
+    }
+
+    /** Returns an equal chunk whose rows are in {@code directory}, or this one if they cannot be written. */
+    MemoryChunk spillChunk(Path directory) {
+        List<ColumnDefinition> columns = buffer.getDefinitions();
+        SpilledRows rows;
+        try {
+            rows = new SpilledRows(directory, decodeColumns(columns));
+        } catch (UncheckedIOException exception) {
+            LOGGER.warn(
+                    "Cannot spill {} bytes of unflushed rows to {}: {}", sizeBytes, directory, exception.getMessage());
+            return this;
+        }
+        List<ColumnDefinition> keyColumns = keyIndex.getKeyColumns();
+        ChunkKeyIndex index = new ChunkKeyIndex(keyColumns, 0, null);
+        MemoryChunk chunk = new MemoryChunk(
+                ChunkBuffer.wrapSpilledRows(columns, rows), index, keyRange, firstRowId, rowCount, sizeBytes, sealed);
+        index.setReloader(() -> new AppendableKeyIndex(chunk.rowCount)
+                .appendKeys(KeyBatch.encodeKeys(chunk.decodeColumns(keyColumns))));
+        return chunk;
     }
 
     /** Returns the size of the buffer's columns on this node, decoded or not. */
@@ -187,6 +231,12 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public ColumnVector getColumn(ColumnDefinition column) {
+        // A query may hold this column of all chunks at once. Flushes and checkpoints hold one chunk, and are never
+        // refused.
+        ChunkBuffer.Column stored = buffer.isSpilled() ? buffer.findColumn(column) : null;
+        if (stored != null && stored.needsReload()) {
+            SpilledRows.requireFreeMemory();
+        }
         return getVector(column, true);
     }
 

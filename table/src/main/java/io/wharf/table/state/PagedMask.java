@@ -5,38 +5,60 @@ import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A deletion mask in copy-on-write pages, so that a change copies the page table and only the pages that it touches. */
 public final class PagedMask implements DeletionMask {
-    public static final PagedMask EMPTY = new PagedMask(new long[0][], 0);
+    public static final PagedMask EMPTY = new PagedMask(new long[0][], 0, null);
 
     private static final int WORDS_PER_PAGE = 64;
     private static final long[] ZERO_PAGE = new long[WORDS_PER_PAGE];
 
     private final long[][] pages;
     private final int deletedCount;
+    private final @Nullable SharedPages shared;
     private final long heapBytes;
 
-    private PagedMask(long[][] pages, int deletedCount) {
+    /** A mask stops sharing once it differs from {@code origin} in half of its size, or it would retain the replaced pages. */
+    private PagedMask(long[][] pages, int deletedCount, @Nullable SharedPages origin) {
         this.pages = pages;
         this.deletedCount = deletedCount;
-        long wordCount = pages.length;
-        for (long[] page : pages) {
-            wordCount += page == ZERO_PAGE ? 0 : WORDS_PER_PAGE;
-        }
-        this.heapBytes = wordCount * Long.BYTES;
+        long changedBytes = origin == null || pages == origin.pages ? 0 : measurePages(pages, origin.pages);
+        this.shared = origin != null && changedBytes <= origin.heapBytes / 2 ? origin : null;
+        this.heapBytes = shared != null ? changedBytes : measurePages(pages, new long[0][]);
     }
 
+    private static long measurePages(long[][] pages, long[][] excludedPages) {
+        long wordCount = pages.length;
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            long[] page = pages[pageIndex];
+            wordCount += page == ZERO_PAGE || page == getPage(excludedPages, pageIndex) ? 0 : WORDS_PER_PAGE;
+        }
+        return wordCount * Long.BYTES;
+    }
+
+    /** Returns the size without {@link #findSharedPages}. */
     long getHeapBytes() {
         return heapBytes;
     }
 
+    @Nullable
+    SharedPages findSharedPages() {
+        return shared;
+    }
+
+    /** Returns a mask that shares its pages with the equal results of other calls. */
     static PagedMask createFromPositions(RowIdSet positions) {
         Editor editor = EMPTY.createEditor();
         for (int slot = 0; slot < positions.getSlotCount(); slot++) {
             editor.setBits((int) positions.getWordIndex(slot) * Long.SIZE, positions.getWord(slot));
         }
-        return editor.build();
+        PagedMask mask = editor.build();
+        if (mask.deletedCount == 0) {
+            return mask;
+        }
+        SharedPages shared = SharedPages.internPages(mask.pages, mask.heapBytes);
+        return new PagedMask(shared.pages, mask.deletedCount, shared);
     }
 
     public RowIdSet toPositions() {
@@ -104,7 +126,7 @@ public final class PagedMask implements DeletionMask {
                 unionCount += countBits(unionPages[pageIndex]) - countBits(knownPage);
             }
         }
-        return new PagedMask(unionPages, unionCount);
+        return new PagedMask(unionPages, unionCount, shared);
     }
 
     private static long[] unionPages(long[] page, long[] addedPage) {
@@ -174,7 +196,7 @@ public final class PagedMask implements DeletionMask {
         }
 
         public PagedMask build() {
-            return pages == original.pages ? original : new PagedMask(pages, deletedCount);
+            return pages == original.pages ? original : new PagedMask(pages, deletedCount, original.shared);
         }
 
         private void setWordBits(int wordIndex, long bits) {

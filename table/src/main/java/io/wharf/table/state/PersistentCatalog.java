@@ -12,6 +12,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.ColumnLists;
+import io.wharf.table.encoding.DefinitionEncoding;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,16 @@ import org.pcollections.TreePSet;
 /** A schema catalog whose versions share structure. */
 public final class PersistentCatalog implements SchemaCatalog {
     static final PersistentCatalog EMPTY = new PersistentCatalog(
-            TreePSet.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty(), HashTreePMap.empty());
+            TreePSet.empty(),
+            HashTreePMap.empty(),
+            HashTreePMap.empty(),
+            HashTreePMap.empty(),
+            HashTreePMap.empty(),
+            0);
+
+    // The objects of a definition, its table state and its map entries, without the content of their strings.
+    private static final long BYTES_PER_ENTRY = 1000;
+    private static final long BYTES_PER_COLUMN = 160;
 
     private record QualifiedName(String schemaName, String relationName) {
         QualifiedName(RelationDefinition relation) {
@@ -43,13 +53,16 @@ public final class PersistentCatalog implements SchemaCatalog {
     private final PMap<Long, Long> definitionVersions;
 
     private final PMap<AccessKey, AccessList> accessLists;
+    private final long relationBytes;
 
     private PersistentCatalog(
             PSet<String> schemaNames,
             PMap<QualifiedName, RelationDefinition> relationsByName,
             PMap<Long, RelationDefinition> relationsById,
             PMap<Long, Long> definitionVersions,
-            PMap<AccessKey, AccessList> accessLists) {
+            PMap<AccessKey, AccessList> accessLists,
+            long relationBytes) {
+        this.relationBytes = relationBytes;
         this.schemaNames = schemaNames;
         this.relationsByName = relationsByName;
         this.relationsById = relationsById;
@@ -80,6 +93,18 @@ public final class PersistentCatalog implements SchemaCatalog {
     @Override
     public Map<AccessKey, AccessList> getAccessLists() {
         return accessLists;
+    }
+
+    long estimateHeapBytes() {
+        return relationBytes + BYTES_PER_ENTRY * (schemaNames.size() + accessLists.size());
+    }
+
+    private static long estimateRelationBytes(RelationDefinition relation) {
+        return BYTES_PER_ENTRY
+                + DefinitionEncoding.encodeRelation(relation).getSerializedSize()
+                + (relation instanceof TableDefinition table
+                        ? BYTES_PER_COLUMN * table.columns().size()
+                        : 0);
     }
 
     /** Returns -1 if the relation does not exist. */
@@ -137,7 +162,8 @@ public final class PersistentCatalog implements SchemaCatalog {
                 relationsByName.plus(name, relation),
                 relationsById.plus(relation.id(), relation),
                 definitionVersions.plus(relation.id(), definitionVersion),
-                accessLists);
+                accessLists,
+                relationBytes + estimateRelationBytes(relation));
     }
 
     PersistentCatalog createSchema(String schemaName) {
@@ -145,7 +171,12 @@ public final class PersistentCatalog implements SchemaCatalog {
             throw new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(schemaName));
         }
         return new PersistentCatalog(
-                schemaNames.plus(schemaName), relationsByName, relationsById, definitionVersions, accessLists);
+                schemaNames.plus(schemaName),
+                relationsByName,
+                relationsById,
+                definitionVersions,
+                accessLists,
+                relationBytes);
     }
 
     /** Removes the entry if {@code accessList} is null. */
@@ -155,7 +186,8 @@ public final class PersistentCatalog implements SchemaCatalog {
                 relationsByName,
                 relationsById,
                 definitionVersions,
-                accessList == null ? accessLists.minus(key) : accessLists.plus(key, accessList));
+                accessList == null ? accessLists.minus(key) : accessLists.plus(key, accessList),
+                relationBytes);
     }
 
     private PersistentCatalog replaceAccessList(SchemaChange.ReplaceAccessList change) {
@@ -197,7 +229,8 @@ public final class PersistentCatalog implements SchemaCatalog {
                 relationsByName,
                 relationsById,
                 definitionVersions,
-                accessLists.minus(new AccessKey.Schema(schemaName)).minusAll(defaultKeys));
+                accessLists.minus(new AccessKey.Schema(schemaName)).minusAll(defaultKeys),
+                relationBytes);
     }
 
     private PersistentCatalog replaceRelation(RelationDefinition relation) {
@@ -210,7 +243,8 @@ public final class PersistentCatalog implements SchemaCatalog {
                 relationsByName.minus(new QualifiedName(getRelation(relationId))),
                 relationsById.minus(relationId),
                 definitionVersions.minus(relationId),
-                accessLists);
+                accessLists,
+                relationBytes - estimateRelationBytes(getRelation(relationId)));
     }
 
     private RelationDefinition getRelation(long relationId) {

@@ -49,12 +49,29 @@ public final class SegmentTree {
         return getMemoryBytes(root);
     }
 
-    long getBitmapBytes() {
-        return getBitmapBytes(root);
+    long getTailHeapBytes() {
+        return getTailHeapBytes(root);
     }
 
-    private static long getBitmapBytes(@Nullable Node node) {
-        return node == null ? 0 : node.bitmapBytes;
+    private static long getTailHeapBytes(@Nullable Node node) {
+        return node == null ? 0 : node.tailHeapBytes;
+    }
+
+    long getMetadataBytes() {
+        return getMetadataBytes(root);
+    }
+
+    private static long getMetadataBytes(@Nullable Node node) {
+        return node == null ? 0 : node.metadataBytes;
+    }
+
+    /** Returns the sum of the hashes of the masks' {@link SharedPages}. */
+    int getSharedPagesHash() {
+        return getSharedPagesHash(root);
+    }
+
+    private static int getSharedPagesHash(@Nullable Node node) {
+        return node == null ? 0 : node.sharedPagesHash;
     }
 
     public TableSegment getSegmentAt(int index) {
@@ -345,7 +362,9 @@ public final class SegmentTree {
         final @Nullable Node right;
         final int size;
         final long memoryBytes;
-        final long bitmapBytes;
+        final long tailHeapBytes;
+        final long metadataBytes;
+        final int sharedPagesHash;
         final long rowCount;
         final KeyRange keyRange;
         /** Null if the subtree is small or has rows in memory. */
@@ -367,7 +386,11 @@ public final class SegmentTree {
             this.right = right;
             size = getSize(left) + 1 + getSize(right);
             memoryBytes = getMemoryBytes(left) + segment.getMemoryBytes() + getMemoryBytes(right);
-            bitmapBytes = getBitmapBytes(left) + segment.getBitmapBytes() + getBitmapBytes(right);
+            tailHeapBytes = getTailHeapBytes(left) + segment.getTailHeapBytes() + getTailHeapBytes(right);
+            metadataBytes = getMetadataBytes(left) + segment.getMetadataBytes() + getMetadataBytes(right);
+            sharedPagesHash = getSharedPagesHash(left)
+                    + Objects.hashCode(segment.getMask().findSharedPages())
+                    + getSharedPagesHash(right);
             rowCount = getRowCount(left) + segment.getRowCount() + getRowCount(right);
             statistics = knownStatistics == null && size >= SubtreeStatistics.MIN_FILE_COUNT && memoryBytes == 0
                     ? new SubtreeStatistics()

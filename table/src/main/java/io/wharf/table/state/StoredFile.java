@@ -25,6 +25,7 @@ import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,10 @@ public final class StoredFile implements DataFile, SegmentRows {
     private final List<ColumnDefinition> keyColumns;
 
     private final KeyRange keyRange;
-    private volatile @Nullable Map<Integer, ColumnStatistics> statistics;
+
+    /** Several times the size of the descriptor, and not counted, so the collector may drop them. */
+    private volatile @Nullable SoftReference<Map<Integer, ColumnStatistics>> statistics;
+
     private volatile LocalObjectCache.@Nullable Entry keyIndexEntry;
     private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
 
@@ -192,18 +196,23 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public @Nullable ColumnStatistics findStatistics(int columnId) {
-        Map<Integer, ColumnStatistics> decoded = statistics;
+        Map<Integer, ColumnStatistics> decoded = findDecodedStatistics();
         if (decoded == null) {
             decoded = FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
-            statistics = decoded;
+            statistics = new SoftReference<>(decoded);
         }
         return decoded.get(columnId);
+    }
+
+    private @Nullable Map<Integer, ColumnStatistics> findDecodedStatistics() {
+        SoftReference<Map<Integer, ColumnStatistics>> reference = statistics;
+        return reference == null ? null : reference.get();
     }
 
     /** Like {@link #findStatistics}, but keeps nothing in the heap. */
     @Nullable
     ColumnStatistics readStatistics(int columnId) {
-        return statistics != null
+        return findDecodedStatistics() != null
                 ? findStatistics(columnId)
                 : FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == columnId)
                         .get(columnId);

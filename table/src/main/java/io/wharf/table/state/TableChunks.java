@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 record TableChunks(TableState table, List<Chunk> chunks) {
     private static final int AVERAGE_FILES_PER_CHUNK = 128;
 
+    /** The copies of a chunk that exist while it is encoded or decoded. */
+    static final int COPY_COUNT = 3;
+
     interface Uploader {
         ObjectReference uploadChunk(String key, ByteString content);
     }
@@ -58,7 +61,17 @@ record TableChunks(TableState table, List<Chunk> chunks) {
         }
         chunks.addAll(scope.storage()
                 .getTransferWorkers()
-                .mapInParallel(contents, segments -> writeChunk(scope, uploader, table, segments, objectsByHash)));
+                .mapInParallel(
+                        contents,
+                        segments -> scope.storage()
+                                .getCheckpointMemory()
+                                .runTask(
+                                        COPY_COUNT
+                                                * segments.stream()
+                                                        .mapToLong(segment ->
+                                                                segment.getMemoryBytes() + segment.getMetadataBytes())
+                                                        .sum(),
+                                        () -> writeChunk(scope, uploader, table, segments, objectsByHash))));
         chunks.sort(Comparator.comparingLong(Chunk::firstRowId));
         return new TableChunks(table, chunks);
     }

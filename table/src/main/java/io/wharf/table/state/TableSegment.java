@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
+import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.FilterMembership;
 import io.wharf.table.proto.SegmentRecord;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows and the deletion mask of a {@link Segment}, with operations on row ids. Immutable; compared by identity. */
 public final class TableSegment {
+    /** The objects of a file's segment, tree node and descriptor, without the content of their strings. */
+    private static final long BYTES_PER_FILE = 700;
+
     private final SegmentRows rows;
     private final PagedMask mask;
     private final Segment segment;
@@ -71,9 +75,26 @@ public final class TableSegment {
         return rows instanceof MemoryChunk chunk ? chunk.getSizeBytes() : 0;
     }
 
-    /** Returns the size of the deletion mask, and of the row ids if deletions have left gaps in them. */
-    long getBitmapBytes() {
-        return mask.getHeapBytes() + rows.getRowIds().getHeapBytes();
+    /** Returns the heap of the rows and their mask if they are unflushed, or 0. */
+    long getTailHeapBytes() {
+        return rows instanceof MemoryChunk chunk ? chunk.estimateHeapBytes() + mask.getHeapBytes() : 0;
+    }
+
+    /** Returns the heap of a file's descriptor, row ids and unshared mask pages, or 0 for unflushed rows. */
+    long getMetadataBytes() {
+        return rows instanceof StoredFile file
+                ? BYTES_PER_FILE
+                        + file.getDescriptor().getSerializedSize()
+                        + mask.getHeapBytes()
+                        + rows.getRowIds().getHeapBytes()
+                : 0;
+    }
+
+    /** Returns this segment with its unflushed rows on the disk of {@code storage}, if they have {@code minBytes}. */
+    TableSegment spillRows(TableStorage storage, long minBytes) {
+        return rows instanceof MemoryChunk chunk && !chunk.isSpilled() && chunk.getSizeBytes() >= minBytes
+                ? withRows(chunk.spillChunk(storage.getOptions().directory()))
+                : this;
     }
 
     public int getLiveRowCount() {
