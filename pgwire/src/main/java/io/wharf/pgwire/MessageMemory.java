@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.sql.parser.Parser;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 
@@ -18,9 +19,6 @@ final class MessageMemory {
     private static final long BYTES_PER_MESSAGE_BYTE = 4;
     /** The token, and its nodes in the syntax tree and the plan. */
     private static final long BYTES_PER_TOKEN = 100;
-
-    /** What a query string keeps for each of its statements, as a number of tokens. */
-    private static final int TOKENS_PER_STATEMENT = 30;
 
     private final MemoryAccount account;
     private long reservedBytes;
@@ -39,9 +37,9 @@ final class MessageMemory {
     /** Reserves the heap for parsing and binding {@code sql}. Throws as {@link #reserveMessage} does. */
     void reserveSyntaxTree(String sql) {
         if (sql.length() > MAX_UNACCOUNTED_LENGTH) {
-            reserveBytes(BYTES_PER_TOKEN * estimateTokenCount(sql));
+            reserveBytes(BYTES_PER_TOKEN * Parser.countTokens(sql));
         } else if (sql.length() > MAX_UNACCOUNTED_SQL_LENGTH) {
-            reservePriorityBytes(BYTES_PER_TOKEN * estimateTokenCount(sql));
+            reservePriorityBytes(BYTES_PER_TOKEN * Parser.countTokens(sql));
         }
     }
 
@@ -79,25 +77,6 @@ final class MessageMemory {
         long sizeBytes = reservedBytes;
         reservedBytes = 0;
         return sizeBytes == 0 ? () -> {} : () -> account.addBytes(-sizeBytes);
-    }
-
-    /** Counts the words, string literals, punctuation characters, and elements of array literals. */
-    private static long estimateTokenCount(String sql) {
-        long tokenCount = 0;
-        boolean inLiteral = false;
-        boolean inWord = false;
-        boolean inArray = false;
-        for (int index = 0; index < sql.length(); index++) {
-            char character = sql.charAt(index);
-            boolean continuesWord = inWord;
-            inLiteral ^= character == '\'';
-            inWord = Character.isJavaIdentifierPart(character);
-            inArray = inLiteral && (inArray || (character == '{' && sql.charAt(index - 1) == '\''));
-            if (inLiteral ? inArray && character == ',' : character > ' ' && !(inWord && continuesWord)) {
-                tokenCount += character == ';' ? TOKENS_PER_STATEMENT : 1;
-            }
-        }
-        return tokenCount;
     }
 
     /** Exceeds the limit by up to a quarter, so that large messages do not displace ordinary work. */

@@ -36,8 +36,9 @@ final class QueryHandler implements AutoCloseable {
     private static final Set<String> TRANSACTION_STATEMENTS = Set.of("BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK");
 
     private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
+    private static final long MAX_UNACCOUNTED_PLAN_BYTES = 32 << 10;
 
-    /** What it takes to prepare a long unnamed statement again, whose plan an idle connection does not keep. */
+    /** What it takes to prepare a large unnamed statement again, whose plan an idle connection does not keep. */
     private record StatementText(
             String sql,
             List<SqlType> parameterTypes,
@@ -160,7 +161,10 @@ final class QueryHandler implements AutoCloseable {
                 name,
                 Optional.ofNullable(statement),
                 () -> name.isEmpty() ? reader.retainMessage() : retainNamedStatement(name, sql, statement));
-        if (name.isEmpty() && statement != null && sql.length() > MessageMemory.MAX_UNACCOUNTED_SQL_LENGTH) {
+        if (name.isEmpty()
+                && statement != null
+                && (sql.length() > MessageMemory.MAX_UNACCOUNTED_SQL_LENGTH
+                        || statement.estimatePlanBytes() > MAX_UNACCOUNTED_PLAN_BYTES)) {
             retainText(new StatementText(sql, statement.getParameterTypes(), statement.getResultColumns()));
         }
         batch.writeResponse(() -> writer.writeMessage('1'));

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class ProtocolServerTest {
@@ -201,6 +203,14 @@ class ProtocolServerTest {
         other.addMessage('Q', "commit").exchangeMessages();
         assertThat(client.addMessage('B', bindFields).addMessage('S').exchangeMessages())
                 .containsExactly("2", "Z I");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/* it's */", "-- it's\n", "\"it's\"", "$a$it's$a$", "E'it\\'s'"})
+    void countsTokensAfterUnpairedApostrophe(String prefix) throws IOException {
+        restartServer(new ProtocolOptions(ADDRESS, 10, 10, LONG_TIMEOUT, LONG_TIMEOUT, null, 3 << 20));
+        assertThat(openSession().addMessage('Q', prefix + ",".repeat(100_000)).exchangeMessages())
+                .containsExactly("E 54000", "Z I");
     }
 
     @Test

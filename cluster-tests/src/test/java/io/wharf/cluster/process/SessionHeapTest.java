@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -103,6 +104,53 @@ class SessionHeapTest {
     }
 
     @Test
+    void boundsCachedPlansOfWideTable() throws SQLException {
+        createWideTable();
+        for (int index = 0; index < 4000; index++) {
+            try (PreparedStatement statement =
+                    connection.prepareStatement("UPDATE wide SET c1 = %d WHERE id = ?".formatted(index))) {
+                assertThat(statement.getParameterMetaData().getParameterCount()).isOne();
+            }
+        }
+    }
+
+    @Test
+    void commitsTransactionOfManyPlansOfWideTable() throws SQLException {
+        createWideTable();
+        TestCluster.executeSql(
+                connection,
+                "INSERT INTO wide (id) VALUES (-1);"
+                        + IntStream.range(0, 1000)
+                                .mapToObj("UPDATE wide SET c1 = %d WHERE id = -1;"::formatted)
+                                .collect(Collectors.joining()));
+        assertThat(cluster.queryLong(NODE, "SELECT c1 FROM wide")).isEqualTo(999);
+    }
+
+    @Test
+    void bindsManyRowsForFewColumnsOfWideTable() throws SQLException {
+        createWideTable();
+        String rows = String.join(",", Collections.nCopies(20_000, "(1 + 1)"));
+        try (PreparedStatement statement =
+                connection.prepareStatement("INSERT INTO wide (id) VALUES %s RETURNING id".formatted(rows))) {
+            assertThat(statement.getMetaData().getColumnCount()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void refusesExcessPreparedStatementsOfWideTable() throws SQLException {
+        createWideTable();
+        expectRefusal(() -> repeatInBlock(1000, "PREPARE p%d AS UPDATE wide SET c1 = %<d WHERE id = 1"));
+    }
+
+    @Test
+    void refusesPreparedStatementsWhosePlansHaveGrown() throws SQLException {
+        TestCluster.executeSql(connection, "DROP TABLE IF EXISTS wide; CREATE TABLE wide (id int PRIMARY KEY, c1 int)");
+        repeatInBlock(1000, "PREPARE p%d AS UPDATE wide SET c1 = %<d WHERE id = 1");
+        createWideTable();
+        expectRefusal(() -> repeatInBlock(1000, "EXECUTE p%d"));
+    }
+
+    @Test
     void commitsTransactionOfQueriesWithLargeParameters() throws SQLException {
         TestCluster.executeSql(connection, "BEGIN; INSERT INTO items VALUES (1, 'a')");
         try (PreparedStatement statement = connection.prepareStatement("SELECT length(?)")) {
@@ -168,6 +216,15 @@ class SessionHeapTest {
     @Test
     void refusesExcessCursors() {
         expectRefusal(() -> repeatInBlock(1000, "DECLARE c%d CURSOR FOR SELECT length('" + "x".repeat(500_000) + "')"));
+    }
+
+    private void createWideTable() throws SQLException {
+        TestCluster.executeSql(
+                connection,
+                IntStream.range(1, 1000)
+                        .mapToObj("c%d int"::formatted)
+                        .collect(Collectors.joining(
+                                ",", "DROP TABLE IF EXISTS wide; CREATE TABLE wide (id int PRIMARY KEY,", ")")));
     }
 
     private void repeatInBlock(int count, String template) throws SQLException {

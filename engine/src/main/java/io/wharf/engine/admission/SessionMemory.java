@@ -8,7 +8,6 @@ import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ValueSizes;
 import io.wharf.engine.api.SqlSession;
-import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,6 @@ public final class SessionMemory {
         }
     }
 
-    // The syntax tree, the plan and its operators: see journal/isolation.md for the measurements.
-    private static final long BYTES_PER_STATEMENT = 4096;
-    private static final long BYTES_PER_CHARACTER = 24;
     private static final long BYTES_PER_HANDLE = 256;
 
     /** A cursor may hold a small result, which no other limit counts. */
@@ -38,7 +34,8 @@ public final class SessionMemory {
     private final Limits limits;
     private final MemoryAccount statementAccount;
     private final MemoryAccount resultAccount;
-    private final Multiset<SharedStatement> retainedStatements = ConcurrentHashMultiset.create();
+    /** The reference counts of the retained handles, and of their shared statements and plans. */
+    private final Multiset<Object> retainedObjects = ConcurrentHashMultiset.create();
 
     public SessionMemory(Limits limits) {
         this.limits = limits;
@@ -62,11 +59,6 @@ public final class SessionMemory {
         return logAccount;
     }
 
-    /** Returns the heap for the syntax tree and the plan of {@code sql}. */
-    public static long estimatePlanBytes(String sql) {
-        return BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * sql.length();
-    }
-
     public SqlSession.Retention retainCursor(StatementHandle statement, List<@Nullable Object> parameters) {
         return retainStatement(statement, BYTES_PER_CURSOR + ValueSizes.estimateSizeBytes(parameters));
     }
@@ -78,19 +70,63 @@ public final class SessionMemory {
         if (!(statement instanceof StatementHandle handle)) {
             return () -> statementAccount.addBytes(-ownBytes);
         }
-        SharedStatement shared = handle.getSharedStatement();
-        long sharedBytes = estimatePlanBytes(shared.getText());
-        SqlSession.Retention retention = () ->
-                statementAccount.addBytes(-ownBytes - (retainedStatements.remove(shared, 1) == 1 ? sharedBytes : 0));
-        if (retainedStatements.add(shared, 1) == 0) {
-            statementAccount.addBytes(sharedBytes);
-            try {
-                statementAccount.requireFreeBytes();
-            } catch (WharfException refusal) {
-                retention.close();
-                throw refusal;
-            }
+        SqlSession.Retention retention = () -> {
+            statementAccount.addBytes(-ownBytes);
+            releaseHandle(handle);
+        };
+        if (retainHandle(handle)) {
+            requireFreeBytes(retention);
         }
         return retention;
+    }
+
+    /** Returns whether that added bytes to the account. */
+    private boolean retainHandle(StatementHandle handle) {
+        if (retainedObjects.add(handle, 1) > 0) {
+            return false;
+        }
+        handle.setPlanListener(plan -> {
+            boolean grows = retainObject(plan, plan.estimateSizeBytes())
+                    && plan.estimateSizeBytes() > handle.getLastPlan().estimateSizeBytes();
+            if (grows) {
+                requireFreeBytes(() -> releaseObject(plan, plan.estimateSizeBytes()));
+            }
+            releaseObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());
+        });
+        boolean addsSyntax = retainObject(
+                handle.getSharedStatement(), handle.getSharedStatement().estimateSyntaxBytes());
+        boolean addsPlan =
+                retainObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());
+        return addsSyntax || addsPlan;
+    }
+
+    private void releaseHandle(StatementHandle handle) {
+        if (retainedObjects.remove(handle, 1) == 1) {
+            handle.setPlanListener(null);
+            releaseObject(
+                    handle.getSharedStatement(), handle.getSharedStatement().estimateSyntaxBytes());
+            releaseObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());
+        }
+    }
+
+    /** Returns whether this is the first reference to {@code object}. */
+    private boolean retainObject(Object object, long sizeBytes) {
+        boolean isFirst = retainedObjects.add(object, 1) == 0;
+        statementAccount.addBytes(isFirst ? sizeBytes : 0);
+        return isFirst;
+    }
+
+    private void releaseObject(Object object, long sizeBytes) {
+        statementAccount.addBytes(retainedObjects.remove(object, 1) == 1 ? -sizeBytes : 0);
+    }
+
+    /** Closes {@code retention} and throws 53000 if the account is full. */
+    private void requireFreeBytes(SqlSession.Retention retention) {
+        try {
+            statementAccount.requireFreeBytes();
+        } catch (WharfException refusal) {
+            retention.close();
+            throw refusal;
+        }
     }
 }

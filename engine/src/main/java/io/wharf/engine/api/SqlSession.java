@@ -34,6 +34,11 @@ public interface SqlSession extends AutoCloseable {
             return false;
         }
 
+        /** Returns the heap of the statement's plan. */
+        default long estimatePlanBytes() {
+            return 0;
+        }
+
         /** Returns whether the statement is COPY FROM STDIN. */
         default boolean receivesCopyData() {
             return false;

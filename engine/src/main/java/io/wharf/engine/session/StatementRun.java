@@ -212,8 +212,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     @Override
-    public String getText() {
-        return statement.getText();
+    public long estimateSyntaxBytes() {
+        return statement.getSharedStatement().estimateSyntaxBytes();
     }
 
     @Override

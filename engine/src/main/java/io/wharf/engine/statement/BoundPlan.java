@@ -1,10 +1,15 @@
 package io.wharf.engine.statement;
 
+import com.google.common.base.Suppliers;
 import io.wharf.data.SqlType;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.PlanSizes;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A statement as bound in one environment. Immutable. */
 public final class BoundPlan {
@@ -12,6 +17,7 @@ public final class BoundPlan {
     private final List<SqlType> declaredTypes;
     private final BoundStatement bound;
     private final CommandQueries queries;
+    private final Supplier<Long> sizeBytes = Suppliers.memoize(this::computeSizeBytes);
 
     BoundPlan(BindEnvironment environment, List<SqlType> declaredTypes, BoundStatement bound, CommandQueries queries) {
         this.environment = environment;
@@ -43,5 +49,20 @@ public final class BoundPlan {
 
     public CommandQueries getQueries() {
         return queries;
+    }
+
+    /** Returns the heap that the plan and its prepared queries retain. */
+    public long estimateSizeBytes() {
+        return sizeBytes.get();
+    }
+
+    private long computeSizeBytes() {
+        long sizeBytes = Stream.concat(
+                        Stream.ofNullable(CommandQueries.findMainPlan(bound.command())),
+                        bound.definitionPlans().stream())
+                .mapToLong(PlanSizes::estimateSizeBytes)
+                .sum();
+        // A point write also has plans for its source, its matched rows and its unmatched rows.
+        return bound.command() instanceof Write ? 2 * sizeBytes : sizeBytes;
     }
 }

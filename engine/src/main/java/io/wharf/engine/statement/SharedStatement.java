@@ -3,7 +3,10 @@ package io.wharf.engine.statement;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.ast.LiteralRows;
+import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
@@ -12,17 +15,24 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed statement with its most recent plans, which sessions share. A lookup takes no lock. */
+/** A parsed statement. While it is in the {@link StatementCache}, it keeps its most recent plans, which sessions share. A lookup takes no lock. */
 public final class SharedStatement implements SqlSession.ParsedStatement {
     private static final int MAX_PLAN_COUNT = 8;
+    private static final long BYTES_PER_STATEMENT = 1024;
+    private static final long BYTES_PER_CHARACTER = 24;
+    private static final long BYTES_PER_LITERAL_ROW_CHARACTER = 4;
 
     private final ParsedStatement syntax;
     private final QueryExecutor executor;
     private final ReentrantLock bindLock = new ReentrantLock();
     private volatile List<BoundPlan> plans = List.of();
+
+    /** Receives each change of the size of {@link #plans} in bytes. Null unless the statement is cached. */
+    private volatile @Nullable LongConsumer sizeListener;
 
     public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
         this.syntax = syntax;
@@ -60,8 +70,38 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return relation != null && relation.dropOnCommit();
     }
 
-    /** Returns the plan for {@code environment}. Of the sessions that miss at once, one binds and the rest wait. */
-    public BoundPlan getPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+    /** Returns the heap of the text and the syntax tree. */
+    public long estimateSyntaxBytes() {
+        boolean hasLiteralRows = syntax.syntax() instanceof WriteSyntax write
+                && write.operation() instanceof WriteSyntax.Insert insert
+                && insert.source() != null
+                && insert.source().body() instanceof QuerySyntax.ValuesList values
+                && values.rows() instanceof LiteralRows;
+        return BYTES_PER_STATEMENT
+                + (hasLiteralRows ? BYTES_PER_LITERAL_ROW_CHARACTER : BYTES_PER_CHARACTER)
+                        * (syntax.endOffset() - syntax.startOffset());
+    }
+
+    void startCaching(LongConsumer listener) {
+        sizeListener = listener;
+    }
+
+    /** Drops the plans, which no budget counts after an eviction. Prepared statements keep their own. */
+    void stopCaching() {
+        sizeListener = null;
+        plans = List.of();
+    }
+
+    /**
+     * Returns the plan for {@code environment}. Of the sessions that miss at once, one binds and the rest wait.
+     *
+     * @param stalePlan the caller's previous plan, if it has one
+     */
+    BoundPlan getPlan(
+            BindEnvironment environment,
+            List<SqlType> declaredTypes,
+            SchemaHistory history,
+            @Nullable BoundPlan stalePlan) {
         BoundPlan plan = findPlan(environment, declaredTypes);
         if (plan != null) {
             return plan;
@@ -69,7 +109,11 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         bindLock.lock();
         try {
             plan = findPlan(environment, declaredTypes);
-            return plan != null ? plan : bindPlan(environment, List.copyOf(declaredTypes), history);
+            if (plan == null) {
+                plan = bindPlan(environment, List.copyOf(declaredTypes), history, stalePlan);
+                cachePlan(plan);
+            }
+            return plan;
         } finally {
             bindLock.unlock();
         }
@@ -94,24 +138,37 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return null;
     }
 
-    private BoundPlan bindPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+    private BoundPlan bindPlan(
+            BindEnvironment environment,
+            List<SqlType> declaredTypes,
+            SchemaHistory history,
+            @Nullable BoundPlan stalePlan) {
         BoundStatement bound = Binder.bindStatement(syntax, environment, declaredTypes, history);
-        BoundPlan plan = new BoundPlan(environment, declaredTypes, bound, findOrCreateQueries(bound));
-        if (bound.cacheable()) {
-            plans = Stream.concat(Stream.of(plan), plans.stream().limit(MAX_PLAN_COUNT - 1))
-                    .toList();
-        }
-        return plan;
+        // The prepared queries, and what the executor cached in them, outlast DDL on unrelated relations.
+        CommandQueries queries = Stream.concat(plans.stream(), Stream.ofNullable(stalePlan))
+                .filter(plan -> plan.getBoundStatement().parameterTypes().equals(bound.parameterTypes())
+                        && plan.getCommand().equals(bound.command()))
+                .map(BoundPlan::getQueries)
+                .findFirst()
+                .orElseGet(() ->
+                        new CommandQueries(bound.command(), bound.parameterTypes(), bound.definitionPlans(), executor));
+        return new BoundPlan(environment, declaredTypes, bound, queries);
     }
 
-    /** Keeps the prepared queries, and what the executor cached in them, across DDL on unrelated relations. */
-    private CommandQueries findOrCreateQueries(BoundStatement bound) {
-        for (BoundPlan plan : plans) {
-            if (plan.getBoundStatement().parameterTypes().equals(bound.parameterTypes())
-                    && plan.getCommand().equals(bound.command())) {
-                return plan.getQueries();
-            }
+    private void cachePlan(BoundPlan plan) {
+        LongConsumer listener = sizeListener;
+        if (listener == null || !plan.getBoundStatement().cacheable()) {
+            return;
         }
-        return new CommandQueries(bound.command(), bound.parameterTypes(), bound.definitionPlans(), executor);
+        List<BoundPlan> oldPlans = plans;
+        long addedBytes = plan.estimateSizeBytes()
+                - (oldPlans.size() == MAX_PLAN_COUNT ? oldPlans.getLast().estimateSizeBytes() : 0);
+        plans = Stream.concat(Stream.of(plan), oldPlans.stream().limit(MAX_PLAN_COUNT - 1))
+                .toList();
+        listener.accept(addedBytes);
+        if (sizeListener == null) {
+            // An eviction does not take the lock.
+            stopCaching();
+        }
     }
 }

@@ -2,11 +2,16 @@ package io.wharf.engine.statement;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.parser.Parser;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongConsumer;
 
 /** A node's parsed statement texts and, through them, their plans. Thread-safe and bounded. */
 public final class StatementCache {
@@ -15,20 +20,25 @@ public final class StatementCache {
 
     private static final int MAX_TEXT_LENGTH = 256 << 10;
 
-    private static final long MAX_TOTAL_TEXT_LENGTH = 2 << 20;
-    private static final int MIN_ENTRY_WEIGHT = 128;
-
+    private static final long BYTES_PER_ENTRY = 256;
     private static final int RECENT_HASH_COUNT = 1 << 16;
 
     private record Key(String databaseId, String sql) {}
 
+    /** {@code sizeBytes} counts the text, the syntax trees and the plans. */
+    private record Entry(List<SharedStatement> statements, long sizeBytes) {}
+
     private final QueryExecutor executor;
     private final AtomicIntegerArray recentHashes = new AtomicIntegerArray(RECENT_HASH_COUNT);
-    private final Cache<Key, List<SharedStatement>> statementsByText = Caffeine.newBuilder()
-            .maximumWeight(MAX_TOTAL_TEXT_LENGTH)
-            .<Key, List<SharedStatement>>weigher((key, _) -> Math.max(key.sql().length(), MIN_ENTRY_WEIGHT))
-            .executor(Runnable::run)
-            .build();
+    private final Cache<Key, Entry> entries = MemoryPool.HEAP.registerCache(
+            MemoryUse.PLAN_CACHE,
+            Caffeine.newBuilder()
+                    .maximumWeight(MemoryUse.PLAN_CACHE.getLimitBytes())
+                    .<Key, Entry>weigher((_, entry) -> Ints.saturatedCast(entry.sizeBytes()))
+                    .evictionListener((_, entry, _) ->
+                            Objects.requireNonNull(entry).statements().forEach(SharedStatement::stopCaching))
+                    .executor(Runnable::run)
+                    .build());
 
     public StatementCache(QueryExecutor executor) {
         this.executor = executor;
@@ -40,16 +50,31 @@ public final class StatementCache {
             return parseText(sql);
         }
         Key key = new Key(databaseId, sql);
-        List<SharedStatement> cached = statementsByText.getIfPresent(key);
+        Entry cached = entries.getIfPresent(key);
         if (cached != null) {
-            return cached;
+            return cached.statements();
         }
         List<SharedStatement> statements = parseText(sql);
         boolean mayHoldPassword =
                 statements.stream().anyMatch(statement -> statement.findUtility() instanceof AccessCommand);
         return mayHoldPassword || !(sql.contains("$1") || recordText(key))
                 ? statements
-                : statementsByText.get(key, _ -> statements);
+                : entries.get(key, _ -> createEntry(key, statements)).statements();
+    }
+
+    private Entry createEntry(Key key, List<SharedStatement> statements) {
+        LongConsumer sizeListener = addedBytes -> entries.asMap()
+                .computeIfPresent(
+                        key,
+                        (_, entry) -> entry.statements().equals(statements)
+                                ? new Entry(statements, entry.sizeBytes() + addedBytes)
+                                : entry);
+        long sizeBytes = BYTES_PER_ENTRY + (long) Character.BYTES * key.sql().length();
+        for (SharedStatement statement : statements) {
+            statement.startCaching(sizeListener);
+            sizeBytes += statement.estimateSyntaxBytes();
+        }
+        return new Entry(statements, sizeBytes);
     }
 
     /**

@@ -11,6 +11,7 @@ import io.wharf.sql.command.ResultColumn;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's prepared statement. Its parameter and result types stay fixed while its plan follows the schema. */
@@ -20,6 +21,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
+    private @Nullable Consumer<BoundPlan> planListener;
 
     /** Binds {@code statement}, which is not a utility statement. */
     public StatementHandle(
@@ -29,7 +31,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
             SchemaHistory history) {
         this.statement = statement;
         this.literalTimeZone = environment.literalTimeZone();
-        this.plan = statement.getPlan(environment, declaredTypes, history);
+        this.plan = statement.getPlan(environment, declaredTypes, history, null);
         this.parameterTypes = plan.getBoundStatement().parameterTypes();
         this.resultColumns = plan.getQueries().getResultColumns();
     }
@@ -62,6 +64,11 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     }
 
     @Override
+    public long estimatePlanBytes() {
+        return plan.estimateSizeBytes();
+    }
+
+    @Override
     public boolean receivesCopyData() {
         return plan.getCommand() instanceof Command.CopyFrom;
     }
@@ -71,12 +78,20 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         return plan;
     }
 
+    /** {@code listener} gets each new plan before it replaces {@link #getLastPlan}, and rejects it by throwing. */
+    public void setPlanListener(@Nullable Consumer<BoundPlan> listener) {
+        planListener = listener;
+    }
+
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
         BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
         if (!plan.isValidFor(environment)) {
-            BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history);
+            BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history, plan);
             requireResultColumns(newPlan.getQueries().getResultColumns());
+            if (planListener != null) {
+                planListener.accept(newPlan);
+            }
             plan = newPlan;
         }
         return plan;

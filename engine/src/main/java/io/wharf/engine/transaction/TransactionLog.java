@@ -4,7 +4,6 @@ import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.ValueSizes;
-import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.write.LockingStatement;
@@ -13,10 +12,6 @@ import io.wharf.engine.write.LoggedWrite;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.Command;
-import io.wharf.sql.command.Write;
-import io.wharf.sql.plan.ConstantRows;
-import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
@@ -48,7 +43,6 @@ final class TransactionLog {
     private static final int CATCH_UP_TIMEOUT_FACTOR = 4;
 
     private static final long BYTES_PER_EXECUTION = 1024;
-    private static final long BYTES_PER_LITERAL_CHARACTER = 4;
 
     /** A larger log leaves a quarter of the node's budget to the smaller ones. */
     private static final long MAX_SMALL_LOG_BYTES = 1 << 20;
@@ -149,7 +143,7 @@ final class TransactionLog {
         long sizeBytes = BYTES_PER_EXECUTION
                 + extraBytes
                 + ValueSizes.estimateSizeBytes(scope.getParameters())
-                + (accountedPlans.add(plan) ? estimatePlanBytes(plan, scope.getText()) : 0);
+                + (accountedPlans.add(plan) ? plan.estimateSizeBytes() + scope.estimateSyntaxBytes() : 0);
         long limitBytes =
                 accountedBytes > MAX_SMALL_LOG_BYTES ? account.getLimitBytes() / 4 * 3 : account.getLimitBytes();
         if (account.tryAcquireBytes(sizeBytes, limitBytes)) {
@@ -157,16 +151,6 @@ final class TransactionLog {
         } else {
             disableForMemory("statements");
         }
-    }
-
-    private static long estimatePlanBytes(BoundPlan plan, String sql) {
-        boolean hasLiteralVectors = plan.getCommand() instanceof Write write
-                && Plans.containsNode(
-                        write.changes(),
-                        node -> node instanceof Plan.Values values && values.rows() instanceof ConstantRows);
-        return hasLiteralVectors
-                ? SessionMemory.estimatePlanBytes("") + BYTES_PER_LITERAL_CHARACTER * sql.length()
-                : SessionMemory.estimatePlanBytes(sql);
     }
 
     /** Makes each later conflict error 53000, because the heap has no room for the transaction's {@code subject}. */

@@ -33,7 +33,8 @@ public interface StatementScope {
     /** Returns {@code error} of a query on another node, without the values that a view may hide from the user. */
     WharfException redactError(WharfException error);
 
-    String getText();
+    /** Returns the heap of the text and the syntax tree of the statement. */
+    long estimateSyntaxBytes();
 
     List<@Nullable Object> getParameters();
 

@@ -40,6 +40,10 @@ public final class MergeOperator {
 
     private final Plan.TableScan target;
     private final Plan source;
+
+    /** The index of the source's output that has the values of each symbol in matched rows. */
+    private final Map<Symbol, Integer> sourceIndexes = new HashMap<>();
+
     private final List<Branch> matchedBranches;
     private final List<Branch> unmatchedBranches;
     private final List<Symbol> targetColumns;
@@ -75,6 +79,7 @@ public final class MergeOperator {
         assignments.addAll(Plans.passSymbols(
                 sourceSymbols.stream().filter(readSymbols::contains).toList()));
         source = new Plan.Project(write.source(), assignments);
+        indexSourceSymbols();
         matchedBranches = prepareBranches(matchedPrograms, executor);
         unmatchedBranches = prepareBranches(unmatchedPrograms, executor);
         targetColumns = target.columns().stream()
@@ -153,15 +158,24 @@ public final class MergeOperator {
                 .toList();
     }
 
-    /** Returns the index of the source's output that has the values of {@code symbol} in matched rows, or -1. */
+    private void indexSourceSymbols() {
+        List<Symbol> outputs = source.outputs();
+        for (int index = 0; index < outputs.size(); index++) {
+            sourceIndexes.putIfAbsent(outputs.get(index), index);
+        }
+        List<Symbol> keySymbols = KeyedWrite.listKeySymbols(target);
+        for (int index = 0; index < keySymbols.size(); index++) {
+            VectorKind kind = keySymbols.get(index).type().getVectorKind();
+            // Equal floats may differ in the sign of zero, and equal numerics in their scale.
+            if (kind != VectorKind.DOUBLE && kind != VectorKind.OBJECT) {
+                sourceIndexes.put(keySymbols.get(index), index);
+            }
+        }
+    }
+
+    /** Returns -1 if the source does not have the values of {@code symbol}. */
     private int findSourceIndex(Symbol symbol) {
-        int keyIndex = target.table().primaryKey().indexOf(target.columns().indexOf(symbol));
-        // Equal floats may differ in the sign of zero, and equal numerics in their scale.
-        return keyIndex >= 0
-                        && symbol.type().getVectorKind() != VectorKind.DOUBLE
-                        && symbol.type().getVectorKind() != VectorKind.OBJECT
-                ? keyIndex
-                : source.outputs().indexOf(symbol);
+        return sourceIndexes.getOrDefault(symbol, -1);
     }
 
     /** Returns {@code rowPlan} on the {@code sourceSymbols} of {@code rows}, with NULL for the target's columns. */

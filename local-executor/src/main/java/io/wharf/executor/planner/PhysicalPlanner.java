@@ -28,8 +28,9 @@ public final class PhysicalPlanner implements QueryExecutor {
     private final @Nullable KeyJoinExecutor keyJoins;
     private final boolean usesColumnCache;
 
-    /** Sessions that prepare equal plans use the same columns and summaries, so they share their statistics. */
-    private final LoadingCache<Plan, QueryStatistics> analyticStatistics;
+    /** Sessions that prepare equal plans use the same columns and summaries, so they share their statistics.
+     * The key is the hash code of the plan, because a key outlasts its weak value until the next use of the cache. */
+    private final LoadingCache<Integer, QueryStatistics> analyticStatistics;
 
     /** Plans without key joins and page scans. */
     public PhysicalPlanner(LocalExecutor local) {
@@ -50,7 +51,7 @@ public final class PhysicalPlanner implements QueryExecutor {
             LocalExecutor local,
             @Nullable KeyJoinExecutor keyJoins,
             boolean usesColumnCache,
-            LoadingCache<Plan, QueryStatistics> analyticStatistics) {
+            LoadingCache<Integer, QueryStatistics> analyticStatistics) {
         this.general = general;
         this.local = local;
         this.keyJoins = keyJoins;
@@ -98,7 +99,7 @@ public final class PhysicalPlanner implements QueryExecutor {
                         new LateProjectionQuery(general, SideEffectColumns.rewritePlan(OrderedJoins.lowerJoins(plan)))),
                 usesColumnCache ? local.createUsageRecorder(plan) : null,
                 isAnalytic && usesColumnCache && localPlan != null
-                        ? analyticStatistics.get(plan)
+                        ? analyticStatistics.get(plan.hashCode())
                         : new QueryStatistics(isAnalytic));
     }
 }

@@ -21,8 +21,11 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.TableSnapshot;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +39,16 @@ final class TargetReader {
     /** The address and, if any column is read, the key and the other columns. */
     private final List<Symbol> outputs;
 
+    private final Map<Symbol, Integer> outputIndexes = new HashMap<>();
+
     private final @Nullable PreparedQuery query;
 
     /** Reads those of {@code usedSymbols} that are columns of {@code target}. */
     TargetReader(Plan.TableScan target, List<Symbol> usedSymbols, QueryExecutor executor) {
         List<Symbol> key = KeyedWrite.listKeySymbols(target);
-        List<Symbol> columns =
-                target.columns().stream().filter(usedSymbols::contains).toList();
+        List<Symbol> columns = target.columns().stream()
+                .filter(Set.copyOf(usedSymbols)::contains)
+                .toList();
         tableId = target.table().id();
         keyTypes = key.stream().map(Symbol::type).toList();
         hasWideNumericKey = keyTypes.stream().anyMatch(TargetReader::isWideNumeric);
@@ -50,6 +56,7 @@ final class TargetReader {
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+        outputs.forEach(symbol -> outputIndexes.put(symbol, outputIndexes.size()));
         Expression hasKey = new Expression.SubqueryComparison(
                 ComparisonOperator.EQUAL,
                 false,
@@ -73,7 +80,7 @@ final class TargetReader {
     }
 
     int getColumnIndex(Symbol symbol) {
-        return outputs.indexOf(symbol);
+        return Objects.requireNonNull(outputIndexes.get(symbol));
     }
 
     /** Returns the first columns of {@code source} in the types of the key. A value that no key can equal becomes NULL. */

@@ -105,9 +105,17 @@ final class InsertBinder {
         List<List<Expression>> rows = new ArrayList<>(syntaxRows.size());
         for (List<ExpressionSyntax> row : syntaxRows) {
             QueryBinder.checkRowLength(context, row, indexes.size());
-            rows.add(target.bindRow(indexes, row, insert.overridesIdentity(), binder));
+            rows.add(target.bindValues(indexes, row, insert.overridesIdentity(), binder));
         }
-        return BoundQuery.of(new Plan.Values(context.createSymbols(table.getColumnTypes()), rows), List.of());
+        if (rows.size() == 1) {
+            List<Expression> row = target.completeRow(indexes, rows.getFirst()::get);
+            return BoundQuery.of(
+                    new Plan.Values(context.createSymbols(table.getColumnTypes()), List.of(row)), List.of());
+        }
+        // One projection adds the omitted columns, so that the plan does not grow with their count times the row count.
+        List<SqlType> types = indexes.stream().map(table.getColumnTypes()::get).toList();
+        return completeRows(
+                insert.columnNames(), BoundQuery.of(new Plan.Values(context.createSymbols(types), rows), List.of()));
     }
 
     private BoundQuery completeRows(List<Identifier> columnNames, BoundQuery query) {

@@ -149,14 +149,23 @@ final class WriteTarget {
         }
     }
 
+    /** Like {@link #bindValues}, with defaults in the other columns. */
     List<Expression> bindRow(
+            List<Integer> indexes, List<ExpressionSyntax> values, boolean overridesIdentity, ExpressionBinder binder) {
+        return completeRow(indexes, bindValues(indexes, values, overridesIdentity, binder)::get);
+    }
+
+    /** Binds {@code values}, which are stored in the columns {@code indexes}. */
+    List<Expression> bindValues(
             List<Integer> indexes, List<ExpressionSyntax> values, boolean overridesIdentity, ExpressionBinder binder) {
         if (!overridesIdentity && !table.identities().isEmpty()) {
             IntStream.range(0, indexes.size())
                     .filter(position -> !(values.get(position) instanceof ExpressionSyntax.Default))
                     .forEach(position -> checkAssignable(indexes.get(position)));
         }
-        return completeRow(indexes, position -> bindValue(values.get(position), indexes.get(position), binder));
+        return IntStream.range(0, indexes.size())
+                .mapToObj(position -> bindValue(values.get(position), indexes.get(position), binder))
+                .toList();
     }
 
     List<Expression> bindUpdatedRow(

@@ -10,11 +10,15 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Splits SQL into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
 final class Lexer {
     private static final int MAX_IDENTIFIER_BYTES = 63;
     static final int MAX_TOKEN_COUNT = 5_000_000;
+    /** What a query string keeps for each of its statements, as a number of tokens. */
+    private static final int TOKENS_PER_STATEMENT = 30;
+
     private static final int MAX_NUMBER_LENGTH = 1000;
     private static final int MAX_LONG_DIGITS = 18;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
@@ -25,6 +29,9 @@ final class Lexer {
     private final List<LiteralRows> literalRows = new ArrayList<>();
     private int index;
     private int tokenOffset;
+    private boolean startsStatement = true;
+    private boolean inInsert;
+    private boolean expectsRows;
 
     /** Reads {@code source} from {@code startOffset}. */
     Lexer(String source, int startOffset) {
@@ -44,7 +51,6 @@ final class Lexer {
     /** Returns the tokens that start before {@code endOffset}, followed by END. */
     List<Token> tokenize(int endOffset) {
         List<Token> tokens = new ArrayList<>();
-        int statementIndex = 0;
         Token token;
         do {
             if (tokens.size() == MAX_TOKEN_COUNT) {
@@ -53,30 +59,73 @@ final class Lexer {
                                 "query text has more than " + MAX_TOKEN_COUNT + " tokens")
                         .withHint("Use COPY to load many rows.");
             }
-            token = index < endOffset ? readToken() : new Token(TokenKind.END, "", 0, index, index);
+            token = index < endOffset ? readTokenOrRows() : new Token(TokenKind.END, "", 0, index, index);
             tokens.add(token);
-            if (token.matches(";")) {
-                statementIndex = tokens.size();
-            } else if (token.matches("values") && tokens.get(statementIndex).matches("insert")) {
-                readLiteralRows(tokens);
-            }
         } while (token.kind() != TokenKind.END);
         return tokens;
     }
 
-    private void readLiteralRows(List<Token> tokens) {
+    /** See {@link Parser#countTokens}. It retains no token. */
+    long countTokens() {
+        long tokenCount = 0;
+        try {
+            for (Token token = readTokenOrRows(); token.kind() != TokenKind.END; token = readTokenOrRows()) {
+                tokenCount += switch (token.kind()) {
+                    case STRING ->
+                        1 + countArraySeparators(token.text(), 0, token.text().length());
+                    case LITERAL_ROWS -> countRowTokens(literalRows.removeLast());
+                    default -> token.matches(";") ? TOKENS_PER_STATEMENT : 1;
+                };
+            }
+        } catch (WharfException _) {
+            // The parser stops at the same token, and reports the error.
+        }
+        return tokenCount;
+    }
+
+    private long countRowTokens(LiteralRows rows) {
+        int valueCount = rows.size() * rows.getColumnCount();
+        long tokenCount = 2L * (valueCount + rows.size());
+        for (int valueIndex = 0; valueIndex < valueCount; valueIndex++) {
+            tokenCount += countArraySeparators(source, rows.getStartOffset(valueIndex), rows.getEndOffset(valueIndex));
+        }
+        return tokenCount;
+    }
+
+    /** Returns the number of commas in {@code text} between the offsets, or 0 if that is no array literal. */
+    static int countArraySeparators(String text, int startOffset, int endOffset) {
+        int offset = startOffset;
+        while (offset < endOffset && isWhitespace(text.charAt(offset))) {
+            offset++;
+        }
+        int separatorCount = 0;
+        if (offset < endOffset && text.charAt(offset) == '{') {
+            for (; offset < endOffset; offset++) {
+                separatorCount += text.charAt(offset) == ',' ? 1 : 0;
+            }
+        }
+        return separatorCount;
+    }
+
+    private Token readTokenOrRows() {
+        Token rows = expectsRows ? readLiteralRows() : null;
+        Token token = rows != null ? rows : readToken();
+        inInsert = startsStatement ? token.matches("insert") : inInsert;
+        startsStatement = token.matches(";");
+        expectsRows = inInsert && token.matches("values");
+        return token;
+    }
+
+    private @Nullable Token readLiteralRows() {
         LiteralRowScanner scanner = new LiteralRowScanner(source, index);
         LiteralRows rows = scanner.scanRows();
-        if (rows != null) {
-            tokens.add(new Token(
-                    TokenKind.LITERAL_ROWS,
-                    "",
-                    literalRows.size(),
-                    source.indexOf('(', index),
-                    scanner.getEndOffset()));
-            literalRows.add(rows);
-            index = scanner.getEndOffset();
+        if (rows == null) {
+            return null;
         }
+        int offset = source.indexOf('(', index);
+        index = scanner.getEndOffset();
+        literalRows.add(rows);
+        return new Token(TokenKind.LITERAL_ROWS, "", literalRows.size() - 1L, offset, index);
     }
 
     private char peekCharacter(int distance) {

@@ -57,6 +57,11 @@ public final class Parser {
         return statements;
     }
 
+    /** Returns the size of the syntax tree of {@code sql} as a number of tokens, with the elements of array literals. */
+    public static long countTokens(String sql) {
+        return new Lexer(sql, 0).countTokens();
+    }
+
     /** Parses the query of a stored definition. */
     public static QuerySyntax parseQuery(String sql) {
         return parseWhole(sql, parser -> parser.queries.parseQuery());

@@ -9,6 +9,8 @@ import io.wharf.executor.local.vector.ValueIds;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +21,10 @@ public abstract class Rows {
     /** Fewer rows do not repay their encoding. */
     static final int MIN_ENCODED_ROW_COUNT = 32;
 
+    private static final int MAX_ARRAY_MAP_SIZE = 24;
+
     private final int rowCount;
-    private final Int2ObjectArrayMap<ColumnVector> columns = new Int2ObjectArrayMap<>();
+    private Int2ObjectMap<ColumnVector> columns = new Int2ObjectArrayMap<>();
 
     protected Rows(int rowCount) {
         this.rowCount = rowCount;
@@ -29,6 +33,9 @@ public abstract class Rows {
     /** Returns the rows of {@code batch}, whose columns are {@code symbols}. */
     public static Rows of(List<Symbol> symbols, RowBatch batch) {
         return new Rows(batch.rowCount()) {
+            // Columns are mostly read in order, so a search starts at the previous match.
+            private int lastIndex;
+
             @Override
             boolean mayHaveNulls(Symbol symbol) {
                 ColumnVector column = findColumn(symbol);
@@ -37,8 +44,10 @@ public abstract class Rows {
 
             @Override
             protected @Nullable ColumnVector computeColumn(Symbol symbol) {
-                for (int index = 0; index < symbols.size(); index++) {
+                for (int offset = lastIndex; offset < lastIndex + symbols.size(); offset++) {
+                    int index = offset < symbols.size() ? offset : offset - symbols.size();
                     if (symbols.get(index).id() == symbol.id()) {
+                        lastIndex = index;
                         return batch.getColumn(index);
                     }
                 }
@@ -94,6 +103,9 @@ public abstract class Rows {
         if (column == null) {
             column = computeColumn(symbol);
             if (column != null) {
+                if (columns.size() == MAX_ARRAY_MAP_SIZE) {
+                    columns = new Int2ObjectOpenHashMap<>(columns);
+                }
                 columns.put(symbol.id(), column);
             }
         }

@@ -2,10 +2,14 @@ package io.wharf.executor.local.summary;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.PlanSizes;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.TableDifference;
 import java.time.Duration;
@@ -34,7 +38,7 @@ public final class SummaryCache implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SummaryCache.class);
     private static final long SWEEP_NANOS = Duration.ofMillis(500).toNanos();
-    private static final int MAX_SHAPE_COUNT = 10_000;
+    private static final long BYTES_PER_DEFINITION_PART = 64;
 
     /** A summary has several versions, and must leave room for others. */
     private static final int SUMMARY_SIZE_DIVISOR = 6;
@@ -52,7 +56,9 @@ public final class SummaryCache implements AutoCloseable {
     private final long capacityBytes;
     private final int updateCost;
     private final Cache<Object, SummaryShape.Token> shapes = Caffeine.newBuilder()
-            .maximumSize(MAX_SHAPE_COUNT)
+            .maximumWeight(MemoryUse.SUMMARY_CACHE.getLimitBytes())
+            .<Object, SummaryShape.Token>weigher(
+                    (definition, _) -> Ints.saturatedCast(estimateDefinitionBytes(definition)))
             .executor(Runnable::run)
             .build();
     private final Cache<Object, SummaryEntry> entries;
@@ -159,6 +165,17 @@ public final class SummaryCache implements AutoCloseable {
 
     static long getClockSeconds() {
         return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    }
+
+    private static long estimateDefinitionBytes(Object definition) {
+        return switch (definition) {
+            case List<?> parts ->
+                parts.stream().mapToLong(SummaryCache::estimateDefinitionBytes).sum();
+            case Plan plan -> PlanSizes.estimateSizeBytes(plan);
+            case Plan.Assignment assignment -> PlanSizes.estimateSizeBytes(assignment.expression());
+            case Expression expression -> PlanSizes.estimateSizeBytes(expression);
+            case null, default -> BYTES_PER_DEFINITION_PART;
+        };
     }
 
     SummaryShape.Token internShape(Object definition) {
