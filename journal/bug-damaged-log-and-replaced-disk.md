@@ -24,4 +24,4 @@ A [stale mirror](bug-stale-mirror.md) showed exactly that on real processes. We 
 **Cost.** One unsynced write for each batch, the disk space of the metadata again, and one copy of it at each start. In one run on 32 cores with a load average of 110, the median batch of 32 KiB took 709 instead of 643 µs, and copying 500,000 keys took 5.9 s.
 
 **Tests.** `MetadataDamageTest`, `MirroredRowStoreTest`, and `StorageMajorityTest.servesWithOneUnreadableManifestAndOneEmptyDisk` with killed processes.
-That test failed once in a whole run of the suite, because writes did not resume within 15 s. Its logs were not kept, and 15 repetitions of the scenario passed. The cause is not known; a key that the third node had missed would explain it.
+A rare failure of that test led to [reading the content without the manifest](bug-unreadable-manifest-loses-content.md).

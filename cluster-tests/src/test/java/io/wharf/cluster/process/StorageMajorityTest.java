@@ -62,6 +62,20 @@ class StorageMajorityTest {
     }
 
     @Test
+    void keepsCommitWhoseOnlyCopyIsBesideAnUnreadableManifest(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.killNode("storage-2");
+            cluster.executeSql("ingest-0", "CREATE TABLE missed AS SELECT 7 AS id");
+            killAndDamageTwoNodes(cluster);
+            cluster.killNode("ingest-0");
+            List.of("storage-2", "storage-0", "storage-1", "ingest-0").forEach(cluster::startNode);
+
+            assertWritesResume(cluster);
+            assertThat(cluster.queryLong("ingest-0", "SELECT id FROM missed")).isEqualTo(7);
+        }
+    }
+
+    @Test
     @KnownIssue(failurePattern = WRITES_RESUME)
     void servesWithOneUnreadableManifestAndOneEmptyDiskAfterAPowerLoss(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {

@@ -65,6 +65,8 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private enum Mode {
         SYNCED,
         UNSYNCED,
+        /** Created, and never written. */
+        EMPTY,
         /** Read-only. Table files may be missing or corrupt. */
         CORRUPT,
         /** Like {@link #CORRUPT}, and writes may be missing. */
@@ -126,7 +128,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
             if (mode != Mode.INCOMPLETE) {
                 verifyRecovery(syncedSequenceNumber);
             }
-            if (batchNumber == 0 && !isCorrupt) {
+            if (batchNumber == 0 && !isCorrupt && mode != Mode.EMPTY) {
                 // The first row must be in a table file, or it would be lost together with the first log.
                 startNewLog();
             }
@@ -141,13 +143,14 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         return new RocksRowStore(directory, directory.openRecordsDirectory(), Mode.CORRUPT);
     }
 
-    /** Like {@link #openCorruptRows}, but any row may be absent or outdated. Returns null if no row is readable. */
-    static @Nullable RocksRowStore tryOpenIncompleteRows(NodeDirectory directory) throws IOException {
-        try {
-            return new RocksRowStore(directory, directory.openRecordsDirectory(), Mode.INCOMPLETE);
-        } catch (CorruptRecordException e) {
-            return null;
-        }
+    /** Like {@link #openCorruptRows}, but any row may be absent or outdated. */
+    static RocksRowStore openIncompleteRows(NodeDirectory directory, Path path) throws IOException {
+        return new RocksRowStore(directory, path, Mode.INCOMPLETE);
+    }
+
+    /** Creates a database without any write, so that it would replay a log of any number. */
+    static void createEmptyDatabase(NodeDirectory directory, Path path) throws IOException {
+        new RocksRowStore(directory, path, Mode.EMPTY).close();
     }
 
     /** Opens rows whose writes survive the end of the process, but are durable only after {@link #syncLog}. */

@@ -167,9 +167,9 @@ public final class StorageNode implements AutoCloseable {
 
     private int salvageFromMirror() throws IOException {
         try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory);
-                RocksRowStore content = RocksRowStore.tryOpenIncompleteRows(directory);
+                ContentFileReader content = new ContentFileReader(directory);
                 RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
-            return RowSalvage.copyRows(mirror, key -> content == null ? null : content.getRow(key), target);
+            return RowSalvage.copyRows(mirror, content::findRow, target);
         }
     }
 

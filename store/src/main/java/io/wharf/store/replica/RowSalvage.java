@@ -105,6 +105,7 @@ public final class RowSalvage {
         return Records.hasInlineContent(record.getValue())
                 ? tryRead(() -> Optional.ofNullable(contentReader.apply(sourceTable.getContentKey(record))))
                         .flatMap(Function.identity())
+                        .filter(content -> content.size() == record.getValue().getSizeBytes())
                         .map(content -> record.toBuilder().setContent(content).build())
                 : Optional.of(record);
     }

@@ -75,14 +75,29 @@ class MetadataDamageTest extends StorageClusterFixture {
         putObject("missed", 100);
         List.of(0, 1).forEach(cluster::stopNode);
         damageFiles("records", "MANIFEST", false);
-        if (damagesMirror) {
-            damageFiles("records.mirror", ".log", false);
-        }
+        damageFiles(damagesMirror ? "records.mirror" : "records", ".log", false);
 
         replaceFirstDiskAndStartNodes();
 
         ObjectStore shortTimeoutStore = cluster.createClient(Duration.ofSeconds(3));
         assertThatThrownBy(() -> shortTimeoutStore.getObject("missed")).isInstanceOf(StoreUnavailableException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST"})
+    void keepsKeysThatTheThirdNodeMissed(String namePart) throws IOException {
+        cluster.stopNode(2);
+        putObject("in-table-file", 100);
+        putLogAndBlob("in-blob-file");
+        AWAIT.until(() -> cluster.getStatus(0).excludedNodes().contains(2));
+        restartNode(1);
+        putLogAndBlob("in-write-ahead-log");
+        List.of(0, 1).forEach(cluster::stopNode);
+        damageFiles("records", namePart, false);
+
+        replaceFirstDiskAndStartNodes();
+
+        verifyObjects();
     }
 
     /** A start moves RocksDB's log into table files, and a rejoin copies every write that the node missed. */
