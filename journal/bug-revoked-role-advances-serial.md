@@ -11,8 +11,13 @@ copy's owner may insert into a permanent table that uses it without such a restr
 
 **Failed attempts.** A flag instead of the id also outlasted the source's replacement. A model-run tester of the fix showed that it took any backup for the source, and so refused inserts into a copy that had replaced the source.
 
-**Limits.** A permanent copy from an earlier release, or one whose source was dropped, keeps the generator that it shares with other copies. Drop it, or the column's default.
+**Second fix.** That left two cases: a copy from an earlier release, and one whose source was dropped. A refusal fits neither. Ids are random, so nothing tells an old copy from its source, and a copy
+that replaced its source must keep working. So a table that shares a counter with other owners' tables, into none of which the user or its owner may insert, gets a new counter before the write, in a transaction of
+its own. The owner's other tables and their copies move with it. Copies by a superuser or the owner now record their source too, and are exempt.
 
-**Cost.** An optional stored field. One pass over the catalog for each serial column of a written restricted or temporary table, except for superusers.
+Separating at `DROP TABLE` was rejected: it must conflict with concurrent inserts into the copies, and an autocommit drop must not fail. It also does nothing for old copies.
 
-**Tests.** The tests of generators in `PrivilegeCoverageTest`.
+**Cost.** Two optional stored fields, and an index of the counters for each catalog. The separated table skips the reserved values. The owner of a source cannot be told from that of an old copy,
+so the source is separated too if it writes first, even from a superuser's copy; the two can then generate equal values.
+
+**Tests.** The tests of generators in `PrivilegeCoverageTest` and `ReleasedDataTest`.

@@ -5,21 +5,26 @@ package io.wharf.data;
  *
  * @param counterId names the durable counter that yields {@code n}. A restart takes a new one, and so is transactional
  * @param start the value of {@code restart} at first, and after a restart without a value
- * @param sourceTableId in a copy, the table whose INSERT privilege let its creator share the counter; 0 if it needed none
+ * @param sourceTableId in a copy that shares the counter, the table that it came from. It is 0 in an original, and in some copies of 9d61dbd5 and earlier
+ * @param trusted whether a superuser or the source's owner made the copy, so that it needs no privilege on the source
  */
 public record Identity(
-        int columnId, Kind kind, long counterId, long start, long restart, long increment, long sourceTableId) {
+        int columnId, Kind kind, long counterId, long start, long restart, long increment, long sourceTableId, boolean trusted) {
     public enum Kind {
         SERIAL,
         BY_DEFAULT,
         ALWAYS
     }
 
-    public Identity withSourceTableId(long newSourceTableId) {
-        return new Identity(columnId, kind, counterId, start, restart, increment, newSourceTableId);
+    public Identity withSource(long newSourceTableId, boolean newTrusted) {
+        return new Identity(columnId, kind, counterId, start, restart, increment, newSourceTableId, newTrusted);
     }
 
-    /** Returns the name under which plans call the generator. */
+    public Identity withCounter(long newCounterId, long newRestart) {
+return new Identity(columnId, kind, newCounterId, start, newRestart, increment, sourceTableId, trusted);
+}
+
+/** Returns the name under which plans call the generator. */
     public String formatFunctionName() {
         return "next value of counter " + counterId;
     }

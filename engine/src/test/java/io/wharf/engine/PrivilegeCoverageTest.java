@@ -188,8 +188,60 @@ class PrivilegeCoverageTest extends AccessTestBase {
                 .isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "INSERT INTO copied (quantity) SELECT generate_series(1, 500)",
+        "BEGIN; INSERT INTO copied (quantity) SELECT generate_series(1, 500); COMMIT",
+        "CREATE TABLE later CLONE copied; INSERT INTO later (quantity) SELECT generate_series(1, 500)",
+        "UPDATE copied SET id = DEFAULT"})
+    void copyOfDroppedSourceLeavesGeneratorOfAnotherCopy(String sql) {
+        createCopiesOfDroppedSource();
+        first.execute(sql);
+        assertThat(remote.queryValue("INSERT INTO private_copy DEFAULT VALUES RETURNING id")).isEqualTo("2");
+    }
+
     @Test
-    void copyLosesSharedGeneratorWithMembershipInOwningRole() {
+    void fixedSnapshotConflictsOnceWithNewGenerator() {
+        createCopiesOfDroppedSource();
+        String sql = "BEGIN; TABLE copied; INSERT INTO copied DEFAULT VALUES; COMMIT";
+        first.expectError(sql, "40001");
+        first.execute("ROLLBACK");
+        first.execute(sql);
+        assertThat(remote.queryValue("INSERT INTO private_copy DEFAULT VALUES RETURNING id")).isEqualTo("2");
+    }
+
+    @Test
+    void concurrentInsertsGetDistinctValuesFromNewGenerator() throws Exception {
+        createCopiesOfDroppedSource();
+        runConcurrently(6, index -> {
+            TestSession session = index == 0 ? local : openSession(index % 2, expandNames(":first"));
+            for (int run = 0; run < 20; run++) {
+                session.execute("INSERT INTO own.copied (quantity) SELECT generate_series(1, 50)");
+            }
+        });
+        assertThat(local.queryValue("SELECT count(DISTINCT id) FROM own.copied")).isEqualTo("6001");
+    }
+
+    private void createCopiesOfDroppedSource() {
+        remote.execute(expandNames("""
+                CREATE TABLE carriers (id serial PRIMARY KEY, quantity int); CREATE TABLE private_copy CLONE carriers;
+                GRANT SELECT, INSERT ON carriers TO :first"""));
+        first.execute("CREATE SCHEMA own; SET search_path = own, public; CREATE TABLE copied CLONE carriers");
+        first.execute("INSERT INTO copied DEFAULT VALUES");
+        remote.execute("DROP TABLE carriers");
+    }
+
+    @Test
+    void copyBySuperuserSharesGeneratorAcrossOwners() {
+        remote.execute(expandNames("""
+                CREATE TABLE carriers (id serial); ALTER TABLE carriers OWNER TO :first;
+                CREATE TABLE copied CLONE carriers; ALTER TABLE copied OWNER TO :second"""));
+        first.execute("INSERT INTO carriers DEFAULT VALUES");
+        second.execute("INSERT INTO copied DEFAULT VALUES");
+        assertThat(first.queryValue("INSERT INTO carriers DEFAULT VALUES RETURNING id")).isEqualTo("3");
+    }
+
+    @Test void copyLosesSharedGeneratorWithMembershipInOwningRole() {
         remote.execute(expandNames("CREATE TABLE carriers (id serial); ALTER TABLE carriers OWNER TO :second"));
         remote.execute(expandNames("GRANT :second TO :first"));
         first.execute(

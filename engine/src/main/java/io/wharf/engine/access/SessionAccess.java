@@ -1,5 +1,9 @@
 package io.wharf.engine.access;
 
+import io.wharf.table.write.Workspace;
+import io.wharf.sql.command.Write;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.table.state.DatabaseState;
 import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
@@ -237,18 +241,40 @@ public final class SessionAccess {
                 || table.identities().isEmpty()) {
             return change;
         }
-        if (principal.isSuperuser()) {
-            return new SchemaChange.CreateRelation(table.withIdentities(table.identities().stream()
-                    .map(identity -> identity.withSourceTableId(0))
-                    .toList()));
-        }
-        StatementChecker checker =
-                new StatementChecker(principal, this, readCurrentObjects(catalog, transaction, false));
         return new SchemaChange.CreateRelation(
-                new SharedGenerators(catalog, checker, snapshots.getDatabase()).separateGenerators(table, isClone));
-    }
+getGenerators(principal, readCurrentObjects(catalog, transaction, false)).separateGenerators(table, isClone));
+}
 
-    /** Gives a new object its access list. A temporary object has none, and belongs to the session. */
+/** Gives the table of {@code write}, in transactions of their own, new generators for those that it may not share. */
+public void separateGenerators(Write write) {
+if (write.table().identities().isEmpty() || getPrincipal().isSuperuser()
+ || getCommittedGenerators(getPrincipal(), snapshots.getCatalog(false)).findUnauthorizedGenerator(write).isEmpty()) {
+return;
+}
+while (true) {
+try (PinnedSnapshot head = snapshots.acquireSnapshot(true)) {
+Workspace changes = replaceGenerator(head.getState(), write);
+if (!changes.hasChanges()) { return; }
+snapshots.getDatabase().commitTransaction(changes, (_, newer) -> replaceGenerator(newer, write));
+}
+}
+}
+
+private Workspace replaceGenerator(DatabaseState state, Write write) {
+SharedGenerators generators = getCommittedGenerators(getCurrentPrincipal(), state.getCatalog());
+Workspace workspace = Workspace.begin(state);
+return generators.findUnauthorizedGenerator(write).map(identity -> generators.replaceGenerator(workspace, write.table(), identity)).orElse(workspace);
+}
+
+private SharedGenerators getCommittedGenerators(Principal user, SchemaCatalog catalog) {
+return getGenerators(user, new CurrentObjects(database, catalog, catalog, catalog));
+}
+
+SharedGenerators getGenerators(Principal user, CurrentObjects objects) {
+return new SharedGenerators(objects.snapshot(), new StatementChecker(user, this, objects), snapshots.getDatabase());
+}
+
+/** Gives a new object its access list. A temporary object has none, and belongs to the session. */
     private Stream<SchemaChange> addOwnership(SchemaChange change, String commandTag, SchemaCatalog catalog) {
         return switch (change) {
             case SchemaChange.CreateSchema(String name)

@@ -1,5 +1,21 @@
 package io.wharf.engine.access;
 
+import java.util.function.UnaryOperator;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import io.wharf.table.write.Workspace;
+import io.wharf.sql.command.Write;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.data.SchemaChange;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import io.wharf.commit.Database;
@@ -11,9 +27,14 @@ import io.wharf.sql.system.SystemCatalog;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Lets a copy of a table share a generator only if its creator could also advance that generator through the source. */
+/** Decides which tables may share a generator, and gives the others their own. */
 record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Database database) {
-    /** Unless {@code isClone}, a counter of the new {@code table} that no other table has is unused. */
+    private static final LoadingCache<SchemaCatalog, ListMultimap<Long, Use>> USES_BY_CATALOG =
+CacheBuilder.newBuilder().weakKeys().maximumSize(64).build(CacheLoader.from(SharedGenerators::indexUses));
+
+private record Use(TableDefinition table, Identity identity) {}
+
+/** Unless {@code isClone}, a counter of the new {@code table} that no other table has is unused. */
     TableDefinition separateGenerators(TableDefinition table, boolean isClone) {
         return table.withIdentities(table.identities().stream()
                 .map(identity -> separateGenerator(identity, table.id(), isClone))
@@ -21,61 +42,126 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
     }
 
     private Identity separateGenerator(Identity identity, long tableId, boolean isClone) {
-        List<RelationDefinition> sources = listSources(catalog, identity.counterId());
-        if (!sources.isEmpty()) {
-            return sources.stream()
+        List<TableDefinition> sources = listSources(identity.counterId());
+        List<TableDefinition> usableSources = listUsableSources(identity.counterId());
+        if (checker.isSuperuser()) {
+            // Earlier releases may have left several tables without a source, and a past version may have no live table at all.
+return listSourceUses(identity.counterId()).stream()
+.min(Comparator.comparing((Use use) -> use.identity.sourceTableId() != 0).thenComparing(use -> !checker.isDirectOwner(use.table)))
+.map(source -> identity.withSource(source.table.id(), true)).orElse(identity.withSource(0, false));
+}
+if (!sources.isEmpty()) {
+            return usableSources.stream()
                     .filter(checker::canInsert)
                     .findFirst()
-                    .map(source -> identity.withSourceTableId(
-                            sources.stream().anyMatch(checker::isDirectOwner) ? 0 : source.id()))
+                    .map(source -> identity.withSource(source.id(), usableSources.stream().anyMatch(checker::isDirectOwner)))
                     .orElseGet(() -> forkGenerator(identity, tableId));
         }
-        List<RelationDefinition> tables = listTables(catalog, other -> other.counterId() == identity.counterId());
-        return (tables.isEmpty() && !isClone) || tables.stream().anyMatch(checker::canInsert)
+        List<Use> uses = listUses(identity.counterId());
+        return (uses.isEmpty() && !isClone) || uses.stream().anyMatch(use -> checker.canInsert(use.table))
                 ? identity
                 : forkGenerator(identity, tableId);
     }
 
-    /** Returns whether {@code identity} is that of a copy whose source still uses the counter. Otherwise the copy may have replaced it. */
-    static boolean hasSource(SchemaCatalog catalog, Identity identity) {
-        return identity.sourceTableId() != 0
-                && catalog.findRelation(identity.sourceTableId()).orElse(null) instanceof TableDefinition source
-                && source.identities().stream().anyMatch(other -> other.counterId() == identity.counterId());
+    /** Returns whether {@code identity} is that of a grantee's copy whose source still uses the counter. Otherwise the copy may have replaced it. */
+    boolean dependsOnSource(Identity identity) {
+        return !identity.trusted() && identity.sourceTableId() != 0
+                && listUses(identity.counterId()).stream().anyMatch(use -> use.table.id() == identity.sourceTableId());
     }
 
-    /** Returns the permanent tables whose INSERT privilege includes the use of the counter. */
-    static List<RelationDefinition> listSources(SchemaCatalog catalog, long counterId) {
-        return listTables(catalog, identity -> identity.counterId() == counterId && !hasSource(catalog, identity))
-                .stream()
-                .filter(table -> !SystemCatalog.isTemporarySchema(table.schemaName()))
+    /** Returns the permanent tables that use the counter without depending on a source. */
+    List<TableDefinition> listSources(long counterId) {
+        return listSourceUses(counterId).stream().map(Use::table).toList();
+    }
+
+    /** Returns those of {@link #listSources} whose INSERT privilege includes the use of the counter. */
+    List<TableDefinition> listUsableSources(long counterId) {
+        return listSourceUses(counterId).stream().filter(use -> !lacksPrivilege(use)).map(Use::table).toList();
+    }
+
+    /** Returns the generator that {@code write} calls although its table must first stop sharing it. */
+    Optional<Identity> findUnauthorizedGenerator(Write write) {
+        return write.table().identities().stream()
+                .flatMap(identity -> listUses(identity.counterId()).stream())
+                .filter(use -> use.table.id() == write.table().id() && isSource(use) && lacksPrivilege(use))
+                .map(Use::identity)
+                .filter(identity -> CommandQueries.callsFunction(write, Set.of(identity.formatFunctionName())))
+                .findFirst();
+    }
+
+    /**
+     * Returns {@code workspace} with a new generator in place of {@code identity} for {@code table}, the other tables of its owner,
+     * and their copies. It records them as read, since a concurrent insert could take a value above the new start.
+     */
+    Workspace replaceGenerator(Workspace workspace, TableDefinition table, Identity identity) {
+        List<Use> uses = listUses(identity.counterId());
+        Set<Long> ownedIds = uses.stream()
+                .filter(use -> isSource(use) && checker.haveSameOwner(use.table, table))
+                .map(use -> use.table.id())
+                .collect(Collectors.toSet());
+        Identity fork = forkGenerator(identity, new SecureRandom().nextLong());
+        Workspace changed = workspace;
+        for (Use use : uses) {
+            if (ownedIds.contains(use.table.id()) || ownedIds.contains(use.identity.sourceTableId())) {
+                // The owner's tables are the originals of the new counter.
+UnaryOperator<Identity> replacement = old -> (ownedIds.contains(use.table.id()) && !old.trusted() ? old.withSource(0, false) : old).withCounter(fork.counterId(), fork.restart());
+TableDefinition altered = use.table.withIdentities(use.table.identities().stream()
+                        .map(old -> old.counterId() == identity.counterId() ? replacement.apply(old) : old)
+                        .toList());
+                changed = changed.applySchemaChanges(List.of(new SchemaChange.AlterRelation(altered))).recordRead(altered.id());
+            }
+        }
+        return changed;
+    }
+
+    /**
+     * Returns whether {@code use} shares its counter with other owners' tables, into none of which the user or its owner may insert.
+     * Of two tables without a recorded source, either may be the copy; such a table is never the copy of one that records its source.
+     */
+    private boolean lacksPrivilege(Use use) {
+        if (use.identity.trusted() || checker.isSuperuser()) {
+            return false;
+        }
+        List<TableDefinition> foreignTables = listSourceUses(use.identity.counterId()).stream()
+                .filter(other -> use.identity.sourceTableId() != 0 || other.identity.sourceTableId() == 0).filter(other -> other.identity.sourceTableId() != use.table.id())
+                .map(Use::table)
+                .filter(other -> other.id() != use.table.id() && !checker.haveSameOwner(other, use.table))
                 .toList();
+        return !foreignTables.isEmpty() && foreignTables.stream().noneMatch(other -> checker.canInsert(other) || checker.canOwnerInsert(use.table, other));
     }
 
-    private static List<RelationDefinition> listTables(SchemaCatalog catalog, Predicate<Identity> identityFilter) {
+    private List<Use> listSourceUses(long counterId) {
+        return listUses(counterId).stream().filter(this::isSource).toList();
+    }
+
+    private boolean isSource(Use use) {
+        return !dependsOnSource(use.identity) && !SystemCatalog.isTemporarySchema(use.table.schemaName());
+    }
+
+    private List<Use> listUses(long counterId) {
+        return USES_BY_CATALOG.getUnchecked(catalog).get(counterId);
+    }
+
+    private static ListMultimap<Long, Use> indexUses(SchemaCatalog catalog) {
         return catalog.getRelations().stream()
-                .filter(relation -> relation instanceof TableDefinition table
-                        && table.identities().stream().anyMatch(identityFilter))
-                .toList();
+                .flatMap(relation -> relation instanceof TableDefinition table
+                        ? table.identities().stream().map(identity -> new Use(table, identity))
+                        : Stream.empty())
+                
+                .collect(ImmutableListMultimap.toImmutableListMultimap(use -> use.identity.counterId(), use -> use));
     }
 
-    /** The result starts above every value of {@code identity} so far. Each run of one statement gets the same counter. */
-    private Identity forkGenerator(Identity identity, long tableId) {
+    /** The result starts above every value of {@code identity} so far. An equal {@code seed} yields the same counter, as each run of one statement needs. */
+private Identity forkGenerator(Identity identity, long seed) {
         long counterId = Hashing.murmur3_128()
                         .newHasher()
-                        .putLong(tableId)
+                        .putLong(seed)
                         .putLong(identity.counterId())
                         .hash()
                         .asLong()
                 >>> 1;
         long reservedRange =
                 LongMath.saturatedMultiply(identity.increment(), database.readCounterLimit(identity.counterId()));
-        return new Identity(
-                identity.columnId(),
-                identity.kind(),
-                counterId,
-                identity.start(),
-                LongMath.saturatedAdd(identity.restart(), reservedRange),
-                identity.increment(),
-                0);
-    }
+        return identity.withCounter(counterId, LongMath.saturatedAdd(identity.restart(), reservedRange)).withSource(0, false);
+}
 }

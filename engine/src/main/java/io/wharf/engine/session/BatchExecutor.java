@@ -38,7 +38,8 @@ record BatchExecutor(SessionState session) {
             StatementRun run, List<SqlSession.Execution> executions, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(((Write) plan.getCommand()).kind().name());
-        StatementBatch batch = new StatementBatch();
+        session.access.separateGenerators((Write) plan.getCommand());
+StatementBatch batch = new StatementBatch();
         for (SqlSession.Execution execution : executions) {
             batch.addExecution(
                     findBatchableWrite((StatementHandle) execution.statement()).orElseThrow(),

@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import java.util.Optional;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
@@ -242,6 +243,7 @@ final class CommandExecutor {
     private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(getCommandName(plan.getCommand()));
+Optional.ofNullable(CommandQueries.findWrite(plan.getCommand())).ifPresent(session.access::separateGenerators);
         Transaction transaction = session.transactions.getTransaction();
         WriteReservation reservation = session.services.admission().createReservation();
         WriteStatement statement;
