@@ -1,12 +1,17 @@
-# A column created from COALESCE with NULL loses its scale
+# Type modifiers of expressions differed from PostgreSQL's
 
-**Found by** a comparison with PostgreSQL. It is open.
+**Found by** a comparison with PostgreSQL. `CREATE TABLE AS SELECT coalesce(amount, NULL)` of a `numeric(10,2)` made a `numeric` column, so later inserts were not rounded.
+A matrix of about 160 expression forms, each observed in a result, a new table and a new view, then showed three causes.
 
-**Symptoms.** `CREATE TABLE AS SELECT coalesce(amount, NULL)` of a `numeric(10,2)` makes a `numeric` column, and `numeric(10,2)` in PostgreSQL.
-The copied values are equal. A later insert of 1.23456 is not rounded to 1.23.
+| Cause | Fix |
+|---|---|
+| PostgreSQL types a result and a new table after constant folding, but a view and a set operation before it | `DeclaredTypes` skips the branches that `ConstantChecker` excludes, except in those two |
+| A result reported the modifiers that the binder infers for its own arithmetic, as for `sum(amount)` | `ResultColumn` carries the declared modifiers beside the inferred type |
+| Modifiers were lost in recursive queries, `current_timestamp(p)` and casts to the inferred type | Each has a rule, and such a cast stays in the plan |
 
-**Likely cause.** PostgreSQL takes the type from the simplified plan, which no longer has the NULL. Wharf takes it from the bound expression.
+**Wrong guess.** We first folded below `UNION ALL` too.
 
-**Attempts.** None so far. A cast of the column avoids the difference.
+**Remaining differences.** A new column computed from `char(n)` values keeps the length, because values are stored without padding. `CREATE TABLE AS` of `a EXCEPT b` has no modifiers
+if those of the inputs differ, whereas PostgreSQL's plan passes on the left ones. Parameters and the constant columns of subqueries are not folded.
 
-**Test.** `QueryKnownIssuesTest.keepsScaleOfCoalesceWithNullInNewTable` is expected to fail.
+**Test.** `DifferentialTest.typesOfExpressionsMatchPostgres`.

@@ -19,7 +19,9 @@ SELECT sqrt(4.000000000000002), sqrt(1.000000000000003), sqrt(2::numeric);
 SELECT (SELECT * FROM (SELECT 1 AS named) s), (SELECT s.* FROM (VALUES (1)) s (other))::text;
 SELECT pg_typeof(1), pg_typeof(ARRAY[now()]), 'varchar'::regtype;
 SELECT E'\\102'::"char", E'\\000'::"char", 'xy'::"char", 65::"char", 'a'::"char"::int;
-SELECT 'é'::"char"; -- refused
+SELECT 'é'::"char";
+CREATE TABLE initials AS SELECT t::"char" AS c FROM unnest(ARRAY['é', '€', 'z', '', '\200', '\377', NULL]) t;
+SELECT c, c::int, c::text, ARRAY[c], to_json(c), concat(c), c = 'ö', c::int::"char", c::text::"char" FROM initials ORDER BY 1;
 SELECT json_build_object(ARRAY[1], 2);
 SELECT jsonb_object_agg('"k"'::json, 2);
 SELECT '{"k":"a\u0000b"}'::json ->> 'k';

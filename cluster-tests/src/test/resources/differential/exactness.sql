@@ -35,7 +35,7 @@ SELECT relname FROM pg_class WHERE oid IN (SELECT 'codes'::regclass UNION SELECT
 CREATE VIEW relations AS SELECT oid::regclass AS r FROM pg_class WHERE relname IN ('codes', 'floats');
 SELECT r::text FROM relations ORDER BY 1;
 SELECT r FROM relations ORDER BY r; -- refused
-SELECT array_agg(r) FROM relations; -- refused
+SELECT array_agg(r) FROM relations;
 SELECT to_json(r) FROM relations; -- refused
 INSERT INTO codes (id, t) SELECT 3, 'codes'::regclass; -- refused
 COPY (SELECT r FROM relations WHERE r = 'codes'::regclass) TO STDOUT;
@@ -63,7 +63,10 @@ SELECT 'a'::bpchar;
 SELECT 'a  '::bpchar = 'a', t::bpchar::text FROM codes;
 CREATE TABLE greatest_code AS SELECT max(c) AS c FROM codes;
 SELECT c FROM greatest_code;
-SELECT ARRAY['codes'::regclass]::regclass[]; -- refused
+SELECT ARRAY['codes'::regclass]::regclass[], ARRAY['codes'::regclass]::text;
+SELECT n, a FROM (VALUES (1, ARRAY['codes'::regclass, NULL, 'pg_class'::regclass]), (2, NULL), (3, '{}'::regclass[])) v (n, a) ORDER BY n DESC;
+WITH w AS MATERIALIZED (SELECT 1 AS n) SELECT g, ARRAY['codes'::regclass] FROM w, generate_series(1, 50) g ORDER BY -g LIMIT 20;
+SELECT array_agg(atttypid::regtype ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'codes'::regclass AND attnum > 0;
 SELECT 'codes'::regclass = ANY (ARRAY['codes'::regclass]::regclass[]);
 SELECT pg_typeof(c) = 'char'::regtype, pg_typeof(id) IN ('int4'::regtype), pg_typeof(t)::text, pg_typeof(1.5)::oid, pg_typeof(NULL)::text, pg_typeof(ARRAY[id])::text FROM codes;
 SELECT pg_typeof(1) = 'int4';

@@ -11,7 +11,15 @@ SELECT quantity / 7e30 FROM orders UNION SELECT id / 7e30 FROM customers;
 SELECT quantity / 7e30 FROM orders EXCEPT SELECT id / 7e30 FROM customers;
 SELECT id, rank() OVER (ORDER BY quantity / 7e30), sum(amount / 7e9) OVER (PARTITION BY quantity / 7e30 ORDER BY id), lag(amount / 7e9) OVER (ORDER BY id) FROM orders WHERE id < 60;
 SELECT id, count(*) OVER (ORDER BY credit RANGE BETWEEN 30.5 PRECEDING AND CURRENT ROW) FROM customers;
-SELECT count(*) OVER (ORDER BY credit / 7e9 RANGE 1 PRECEDING) FROM customers; -- refused
+SELECT count(*) OVER (ORDER BY credit / 7e9 RANGE 1 PRECEDING) FROM customers;
+CREATE TABLE close_values AS SELECT g AS id, nullif(g % 7, 6) - 3 + (g % 3 || 'e-25')::numeric AS n FROM generate_series(1, 60) g;
+SELECT id, sum(id) OVER (ORDER BY n RANGE BETWEEN 1 PRECEDING AND 1e-25 FOLLOWING), count(*) OVER (PARTITION BY id % 2 ORDER BY n DESC RANGE BETWEEN 1e-26 FOLLOWING AND 2 FOLLOWING), rank() OVER (ORDER BY n) FROM close_values;
+SELECT id, sum(id) OVER (ORDER BY n DESC NULLS LAST RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING), count(*) OVER (ORDER BY n RANGE BETWEEN CURRENT ROW AND (SELECT 1) FOLLOWING EXCLUDE TIES), count(*) OVER (ORDER BY id::numeric(5,1) RANGE 1 + 1 / 3e9 PRECEDING) FROM close_values;
+SELECT id, (SELECT max(c) FROM (SELECT count(*) OVER (ORDER BY n RANGE 1 PRECEDING) AS c FROM close_values b WHERE b.id < a.id) s) FROM close_values a;
+WITH RECURSIVE r (n, depth) AS (SELECT n, 0 FROM close_values WHERE id < 5 UNION ALL SELECT sum(n) OVER (ORDER BY n RANGE 1 PRECEDING), depth + 1 FROM r WHERE depth < 3) SELECT * FROM r;
+SELECT a.id, s.* FROM close_values a, LATERAL (SELECT b.id, count(*) OVER (ORDER BY n RANGE 1 PRECEDING) FROM close_values b WHERE b.id % 3 = a.id % 3) s;
+SELECT count(*) OVER (ORDER BY n RANGE (SELECT NULL::numeric) PRECEDING) FROM close_values;
+SELECT count(*) OVER (ORDER BY n RANGE (SELECT -1e-25) PRECEDING) FROM close_values;
 SELECT array_agg(DISTINCT quantity / 7e25), percentile_disc(0.5) WITHIN GROUP (ORDER BY amount / 7e25) FROM orders;
 SELECT count(*) FROM orders WHERE quantity / 7e30 IN (SELECT id / 7e30 FROM customers);
 SELECT count(*) FROM orders WHERE quantity / 7e30 NOT IN (SELECT id / 7e30 FROM customers);

@@ -15,6 +15,9 @@ SELECT * FROM staging.batches, staging.quantities ORDER BY id;
 -- A restart skips the rest of a counter's block, so only the order of the numbers is comparable.
 SELECT note, rank() OVER (ORDER BY id), rank() OVER (ORDER BY number) FROM events ORDER BY note;
 SELECT table_name, column_name, data_type, numeric_precision, numeric_scale, is_nullable, column_default, is_identity
-FROM information_schema.columns WHERE table_schema IN ('public', 'staging') ORDER BY table_name, ordinal_position;
+FROM information_schema.columns WHERE table_schema IN ('public', 'staging')
+  -- Up to 9d61dbd5, a view stored no modifiers for a cast to its operand's inferred type.
+  AND (table_name, column_name) <> ('generated_rows', 'widest')
+ORDER BY table_name, ordinal_position;
 SELECT object_type, object_name, owner_name, grantee, privilege_type
 FROM wharf_privileges WHERE object_type IN ('schema', 'table') ORDER BY 1, 2, 4, 5;

@@ -111,7 +111,8 @@ public final class Casts {
             return value;
         }
         if (STRING_KINDS.contains(to)) {
-            return value instanceof String || (value instanceof Boolean && to != TypeKind.NAME)
+            return (value instanceof String && from.kind() != TypeKind.INTERNAL_CHAR)
+                            || (value instanceof Boolean && to != TypeKind.NAME)
                     ? value.toString()
                     : TextFormat.formatValue(value, from, timeZone);
         }
@@ -127,7 +128,7 @@ public final class Casts {
             case TIME -> new Interval(0, 0, (Long) value);
             case INTERVAL -> Math.floorMod(((Interval) value).microseconds(), DateTimes.MICROS_PER_DAY);
             case BYTEA -> decodeInteger((byte[]) value, to);
-            case INTERNAL_CHAR -> ((String) value).isEmpty() ? 0L : (long) ((String) value).charAt(0);
+            case INTERNAL_CHAR -> (long) InternalChars.getByte((String) value);
             case JSONB -> convertJsonb((String) value, to);
             default -> TextFormat.parseValue((String) value, SqlType.of(to), timeZone);
         };

@@ -9,7 +9,14 @@ package io.wharf.data;
  * @param trusted whether a superuser or the source's owner made the copy, so that it needs no privilege on the source
  */
 public record Identity(
-        int columnId, Kind kind, long counterId, long start, long restart, long increment, long sourceTableId, boolean trusted) {
+        int columnId,
+        Kind kind,
+        long counterId,
+        long start,
+        long restart,
+        long increment,
+        long sourceTableId,
+        boolean trusted) {
     public enum Kind {
         SERIAL,
         BY_DEFAULT,
@@ -21,10 +28,10 @@ public record Identity(
     }
 
     public Identity withCounter(long newCounterId, long newRestart) {
-return new Identity(columnId, kind, newCounterId, start, newRestart, increment, sourceTableId, trusted);
-}
+        return new Identity(columnId, kind, newCounterId, start, newRestart, increment, sourceTableId, trusted);
+    }
 
-/** Returns the name under which plans call the generator. */
+    /** Returns the name under which plans call the generator. */
     public String formatFunctionName() {
         return "next value of counter " + counterId;
     }

@@ -21,7 +21,7 @@ public final class TypeModifiers {
             case VARCHAR -> enforceLength((String) value, type, context);
             case CHAR -> stripTrailingSpaces(enforceLength((String) value, type, context));
             case NAME -> truncateName((String) value);
-            case INTERNAL_CHAR -> parseInternalChar((String) value);
+            case INTERNAL_CHAR -> InternalChars.parseValue((String) value);
             case TIME -> roundMicros((Long) value, type.precision());
             case TIMESTAMP, TIMESTAMPTZ -> {
                 long timestamp = (Long) value;
@@ -36,17 +36,6 @@ public final class TypeModifiers {
             }
             default -> value;
         };
-    }
-
-    /** A {@code "char"} is the first byte of {@code text}, or the byte that an octal escape denotes. The byte 0 is empty text. */
-    private static String parseInternalChar(String text) {
-        int code = text.startsWith("\\") && text.matches("\\\\[0-7]{3}")
-                ? Integer.parseInt(text.substring(1), 8)
-                : text.isEmpty() ? 0 : text.charAt(0);
-        if (code > Byte.MAX_VALUE) {
-            throw WharfException.createUnsupported("the non-ASCII \"char\" value \"" + text + "\"");
-        }
-        return code == 0 ? "" : Character.toString(code);
     }
 
     private static long roundMicros(long micros, int precision) {

@@ -189,15 +189,18 @@ class PrivilegeCoverageTest extends AccessTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "INSERT INTO copied (quantity) SELECT generate_series(1, 500)",
-        "BEGIN; INSERT INTO copied (quantity) SELECT generate_series(1, 500); COMMIT",
-        "CREATE TABLE later CLONE copied; INSERT INTO later (quantity) SELECT generate_series(1, 500)",
-        "UPDATE copied SET id = DEFAULT"})
+    @ValueSource(
+            strings = {
+                "INSERT INTO copied (quantity) SELECT generate_series(1, 500)",
+                "BEGIN; INSERT INTO copied (quantity) SELECT generate_series(1, 500); COMMIT",
+                "CREATE TABLE later CLONE copied; INSERT INTO later (quantity) SELECT generate_series(1, 500)",
+                "UPDATE copied SET id = DEFAULT"
+            })
     void copyOfDroppedSourceLeavesGeneratorOfAnotherCopy(String sql) {
         createCopiesOfDroppedSource();
         first.execute(sql);
-        assertThat(remote.queryValue("INSERT INTO private_copy DEFAULT VALUES RETURNING id")).isEqualTo("2");
+        assertThat(remote.queryValue("INSERT INTO private_copy DEFAULT VALUES RETURNING id"))
+                .isEqualTo("2");
     }
 
     @Test
@@ -207,7 +210,8 @@ class PrivilegeCoverageTest extends AccessTestBase {
         first.expectError(sql, "40001");
         first.execute("ROLLBACK");
         first.execute(sql);
-        assertThat(remote.queryValue("INSERT INTO private_copy DEFAULT VALUES RETURNING id")).isEqualTo("2");
+        assertThat(remote.queryValue("INSERT INTO private_copy DEFAULT VALUES RETURNING id"))
+                .isEqualTo("2");
     }
 
     @Test
@@ -219,7 +223,8 @@ class PrivilegeCoverageTest extends AccessTestBase {
                 session.execute("INSERT INTO own.copied (quantity) SELECT generate_series(1, 50)");
             }
         });
-        assertThat(local.queryValue("SELECT count(DISTINCT id) FROM own.copied")).isEqualTo("6001");
+        assertThat(local.queryValue("SELECT count(DISTINCT id) FROM own.copied"))
+                .isEqualTo("6001");
     }
 
     private void createCopiesOfDroppedSource() {
@@ -238,10 +243,12 @@ class PrivilegeCoverageTest extends AccessTestBase {
                 CREATE TABLE copied CLONE carriers; ALTER TABLE copied OWNER TO :second"""));
         first.execute("INSERT INTO carriers DEFAULT VALUES");
         second.execute("INSERT INTO copied DEFAULT VALUES");
-        assertThat(first.queryValue("INSERT INTO carriers DEFAULT VALUES RETURNING id")).isEqualTo("3");
+        assertThat(first.queryValue("INSERT INTO carriers DEFAULT VALUES RETURNING id"))
+                .isEqualTo("3");
     }
 
-    @Test void copyLosesSharedGeneratorWithMembershipInOwningRole() {
+    @Test
+    void copyLosesSharedGeneratorWithMembershipInOwningRole() {
         remote.execute(expandNames("CREATE TABLE carriers (id serial); ALTER TABLE carriers OWNER TO :second"));
         remote.execute(expandNames("GRANT :second TO :first"));
         first.execute(

@@ -156,7 +156,7 @@ final class MessageWriter {
             buffer.writeShort(columns.get(index).columnNumber());
             buffer.writeInt(type.getClientOid());
             buffer.writeShort((CatalogType.isAliasResult(type) ? TypeKind.OID : type.kind()).getStorageLength());
-            buffer.writeInt(type.encodeModifiers());
+            buffer.writeInt(columns.get(index).modifiers());
             buffer.writeShort(formats.isBinary(index) ? 1 : 0);
         }
         endMessage();

@@ -34,13 +34,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "but was: \"a\\|\"")
-    void formatsTrailingSpacesOfNullIfWithChar() throws SQLException {
-        assertThat(queryValue("SELECT concat(nullif('a '::varchar, 'b'::char(2)), '|')"))
-                .isEqualTo("a |");
-    }
-
-    @Test
     @KnownIssue(failurePattern = "but was: null")
     void subqueryReadsSettingThatOuterQueryChanges() throws SQLException {
         assertThat(queryValue(
@@ -60,16 +53,6 @@ class QueryKnownIssuesTest {
                 assertThat(rows.getString(1)).isEqualTo("1");
             }
         }
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "but was: \"1.23456\"")
-    void keepsScaleOfCoalesceWithNullInNewTable() throws SQLException {
-        cluster.executeSql("ingest-0", """
-                CREATE TABLE prices (amount numeric(10, 2));
-                CREATE TABLE copied_prices AS SELECT coalesce(amount, NULL) AS amount FROM prices;
-                INSERT INTO copied_prices VALUES (1.23456)""");
-        assertThat(queryValue("SELECT amount FROM copied_prices")).isEqualTo("1.23");
     }
 
     @Test

@@ -98,6 +98,50 @@ class ReleasedDataTest {
         }
     }
 
+    @Test
+    void evaluatesFormerlyInexactViewsOfFirstRelease(@TempDir Path directory) throws Exception {
+        unpackFixture("72a5b8e-inexact-views", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            for (String setting : List.of("on", "off")) {
+                assertThat(cluster.runPsql(NODE_ID, """
+                        \\set QUIET on
+                        SET enable_local_executor = %s;
+                        TABLE relations; TABLE types; SELECT * FROM initials WHERE id < 3 ORDER BY id;
+                        SELECT array_agg(count ORDER BY id) FROM neighbors; SELECT sum(count) FROM peers;
+                        SELECT code, pg_typeof(code) FROM codes""".formatted(setting)).lines())
+                        .containsExactly(
+                                "{pg_class,NULL}|{cities}",
+                                "{integer,text,numeric}",
+                                "1|\\303|t|\\303|{\"\\\\303\"}",
+                                "2|O|f|\\303|{O}",
+                                "{1,2,2,2}",
+                                "4",
+                                "1|text");
+            }
+        }
+    }
+
+    @Test
+    void separatesGeneratorOfUnprivilegedCopy(@TempDir Path directory) throws Exception {
+        unpackFixture("72a5b8e-shared-generators", Files.createDirectory(directory.resolve("cluster")));
+        Properties login = new Properties();
+        login.putAll(Map.of("user", "reader", "password", "secret"));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest");
+                Connection reader = cluster.openConnection(NODE_ID, "wharf", login)) {
+            TestCluster.executeSql(reader, "CREATE TABLE later CLONE copied");
+            for (String table : List.of("later", "copied", "staged")) {
+                TestCluster.executeSql(
+                        reader, "INSERT INTO %s (quantity) SELECT generate_series(1, 1000)".formatted(table));
+            }
+            assertThat(cluster.queryLong(
+                            NODE_ID, "SELECT count(DISTINCT id) FROM (TABLE copied UNION ALL TABLE staged) c"))
+                    .isEqualTo(2001);
+            assertThat(cluster.queryLong(NODE_ID, "INSERT INTO orders DEFAULT VALUES RETURNING id"))
+                    .isBetween(3L, 100L);
+            cluster.runWharf("verify");
+        }
+    }
+
     static void unpackFixture(String commitId, Path outputDirectory) {
         Path archive = FIXTURE_DIRECTORY.resolve(commitId + ".tar.gz");
         Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", outputDirectory.toString()), Map.of(), "")

@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.CatalogType;
 import io.wharf.data.DateTimes;
+import io.wharf.data.InternalChars;
 import io.wharf.data.Interval;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
@@ -78,6 +79,8 @@ public final class BinaryFormat {
             }
         } else if (CatalogType.isAliasResult(type)) {
             output.writeInt((int) CatalogType.extractOid((String) Objects.requireNonNull(vector.getValue(index))));
+        } else if (type.kind() == TypeKind.INTERNAL_CHAR) {
+            output.writeByte(InternalChars.getByte((String) Objects.requireNonNull(vector.getValue(index))));
         } else if (type.kind() == TypeKind.CHAR) {
             TextFormat.writeValue(vector, index, ZoneOffset.UTC, output);
         } else if (vector instanceof BytesVector strings) {
@@ -150,6 +153,7 @@ public final class BinaryFormat {
                 yield new Interval(input.getInt(), days, micros);
             }
             case BYTEA -> readBytes(input, input.remaining());
+            case INTERNAL_CHAR -> InternalChars.createValue(input.hasRemaining() ? input.get() : 0);
             case ARRAY -> readArray(input, type);
             default -> {
                 if (type.kind() == TypeKind.JSONB && input.get() != JSONB_VERSION) {
@@ -237,7 +241,7 @@ public final class BinaryFormat {
         boolean hasDimension = isVector || elements.size() > 0;
         output.writeInt(hasDimension ? 1 : 0);
         output.writeInt(elements.getNulls() == null ? 0 : 1);
-        output.writeInt(elements.getType().getOid());
+        output.writeInt(elements.getType().getClientOid());
         if (hasDimension) {
             output.writeInt(elements.size());
             output.writeInt(isVector ? 0 : 1);

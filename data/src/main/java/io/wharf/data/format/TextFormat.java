@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.CatalogType;
+import io.wharf.data.InternalChars;
 import io.wharf.data.Interval;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -123,6 +124,7 @@ public final class TextFormat {
     public static String formatValue(Object value, SqlType type, ZoneId timeZone) {
         return switch (value) {
             case String text when CatalogType.isAliasResult(type) -> CatalogType.extractName(text);
+            case String text when type.kind() == TypeKind.INTERNAL_CHAR -> InternalChars.formatValue(text);
             case String text ->
                 type.kind() == TypeKind.CHAR
                         ? text + " ".repeat(Math.max(0, type.precision() - text.codePointCount(0, text.length())))
@@ -157,6 +159,7 @@ public final class TextFormat {
             writeLong(longs.getLong(index), type, timeZone, output);
         } else if (vector instanceof BytesVector strings
                 && type.kind() != TypeKind.CHAR
+                && type.kind() != TypeKind.INTERNAL_CHAR
                 && !CatalogType.isAliasResult(type)
                 && type.kind() != TypeKind.UUID
                 && type.kind() != TypeKind.BYTEA) {

@@ -1,12 +1,9 @@
 package io.wharf.engine.access;
 
-import io.wharf.table.write.Workspace;
-import io.wharf.sql.command.Write;
-import io.wharf.commit.PinnedSnapshot;
-import io.wharf.table.state.DatabaseState;
 import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -24,6 +21,9 @@ import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -241,40 +241,49 @@ public final class SessionAccess {
                 || table.identities().isEmpty()) {
             return change;
         }
-        return new SchemaChange.CreateRelation(
-getGenerators(principal, readCurrentObjects(catalog, transaction, false)).separateGenerators(table, isClone));
-}
+        return new SchemaChange.CreateRelation(getGenerators(principal, readCurrentObjects(catalog, transaction, false))
+                .separateGenerators(table, isClone));
+    }
 
-/** Gives the table of {@code write}, in transactions of their own, new generators for those that it may not share. */
-public void separateGenerators(Write write) {
-if (write.table().identities().isEmpty() || getPrincipal().isSuperuser()
- || getCommittedGenerators(getPrincipal(), snapshots.getCatalog(false)).findUnauthorizedGenerator(write).isEmpty()) {
-return;
-}
-while (true) {
-try (PinnedSnapshot head = snapshots.acquireSnapshot(true)) {
-Workspace changes = replaceGenerator(head.getState(), write);
-if (!changes.hasChanges()) { return; }
-snapshots.getDatabase().commitTransaction(changes, (_, newer) -> replaceGenerator(newer, write));
-}
-}
-}
+    /** Gives the table of {@code write}, in transactions of their own, new generators for those that it may not share. */
+    public void separateGenerators(Write write) {
+        if (write.table().identities().isEmpty()
+                || getPrincipal().isSuperuser()
+                || getCommittedGenerators(getPrincipal(), snapshots.getCatalog(false))
+                        .findUnauthorizedGenerator(write)
+                        .isEmpty()) {
+            return;
+        }
+        while (true) {
+            try (PinnedSnapshot head = snapshots.acquireSnapshot(true)) {
+                Workspace changes = replaceGenerator(head.getState(), write);
+                if (!changes.hasChanges()) {
+                    return;
+                }
+                snapshots.getDatabase().commitTransaction(changes, (_, newer) -> replaceGenerator(newer, write));
+            }
+        }
+    }
 
-private Workspace replaceGenerator(DatabaseState state, Write write) {
-SharedGenerators generators = getCommittedGenerators(getCurrentPrincipal(), state.getCatalog());
-Workspace workspace = Workspace.begin(state);
-return generators.findUnauthorizedGenerator(write).map(identity -> generators.replaceGenerator(workspace, write.table(), identity)).orElse(workspace);
-}
+    private Workspace replaceGenerator(DatabaseState state, Write write) {
+        SharedGenerators generators = getCommittedGenerators(getCurrentPrincipal(), state.getCatalog());
+        Workspace workspace = Workspace.begin(state);
+        return generators
+                .findUnauthorizedGenerator(write)
+                .map(identity -> generators.replaceGenerator(workspace, write.table(), identity))
+                .orElse(workspace);
+    }
 
-private SharedGenerators getCommittedGenerators(Principal user, SchemaCatalog catalog) {
-return getGenerators(user, new CurrentObjects(database, catalog, catalog, catalog));
-}
+    private SharedGenerators getCommittedGenerators(Principal user, SchemaCatalog catalog) {
+        return getGenerators(user, new CurrentObjects(database, catalog, catalog, catalog));
+    }
 
-SharedGenerators getGenerators(Principal user, CurrentObjects objects) {
-return new SharedGenerators(objects.snapshot(), new StatementChecker(user, this, objects), snapshots.getDatabase());
-}
+    SharedGenerators getGenerators(Principal user, CurrentObjects objects) {
+        return new SharedGenerators(
+                objects.snapshot(), new StatementChecker(user, this, objects), snapshots.getDatabase());
+    }
 
-/** Gives a new object its access list. A temporary object has none, and belongs to the session. */
+    /** Gives a new object its access list. A temporary object has none, and belongs to the session. */
     private Stream<SchemaChange> addOwnership(SchemaChange change, String commandTag, SchemaCatalog catalog) {
         return switch (change) {
             case SchemaChange.CreateSchema(String name)

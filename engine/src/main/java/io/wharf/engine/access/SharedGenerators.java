@@ -1,40 +1,38 @@
 package io.wharf.engine.access;
 
-import java.util.function.UnaryOperator;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.security.SecureRandom;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.wharf.table.write.Workspace;
-import io.wharf.sql.command.Write;
-import io.wharf.engine.statement.CommandQueries;
-import io.wharf.data.SchemaChange;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import io.wharf.commit.Database;
 import io.wharf.data.Identity;
-import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.sql.command.Write;
 import io.wharf.sql.system.SystemCatalog;
+import io.wharf.table.write.Workspace;
+import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides which tables may share a generator, and gives the others their own. */
 record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Database database) {
     private static final LoadingCache<SchemaCatalog, ListMultimap<Long, Use>> USES_BY_CATALOG =
-CacheBuilder.newBuilder().weakKeys().maximumSize(64).build(CacheLoader.from(SharedGenerators::indexUses));
+            CacheBuilder.newBuilder().weakKeys().maximumSize(64).build(CacheLoader.from(SharedGenerators::indexUses));
 
-private record Use(TableDefinition table, Identity identity) {}
+    private record Use(TableDefinition table, Identity identity) {}
 
-/** Unless {@code isClone}, a counter of the new {@code table} that no other table has is unused. */
+    /** Unless {@code isClone}, a counter of the new {@code table} that no other table has is unused. */
     TableDefinition separateGenerators(TableDefinition table, boolean isClone) {
         return table.withIdentities(table.identities().stream()
                 .map(identity -> separateGenerator(identity, table.id(), isClone))
@@ -45,16 +43,20 @@ private record Use(TableDefinition table, Identity identity) {}
         List<TableDefinition> sources = listSources(identity.counterId());
         List<TableDefinition> usableSources = listUsableSources(identity.counterId());
         if (checker.isSuperuser()) {
-            // Earlier releases may have left several tables without a source, and a past version may have no live table at all.
-return listSourceUses(identity.counterId()).stream()
-.min(Comparator.comparing((Use use) -> use.identity.sourceTableId() != 0).thenComparing(use -> !checker.isDirectOwner(use.table)))
-.map(source -> identity.withSource(source.table.id(), true)).orElse(identity.withSource(0, false));
-}
-if (!sources.isEmpty()) {
+            // Earlier releases may have left several tables without a source, and a past version may have no live table
+            // at all.
+            return listSourceUses(identity.counterId()).stream()
+                    .min(Comparator.comparing((Use use) -> use.identity.sourceTableId() != 0)
+                            .thenComparing(use -> !checker.isDirectOwner(use.table)))
+                    .map(source -> identity.withSource(source.table.id(), true))
+                    .orElse(identity.withSource(0, false));
+        }
+        if (!sources.isEmpty()) {
             return usableSources.stream()
                     .filter(checker::canInsert)
                     .findFirst()
-                    .map(source -> identity.withSource(source.id(), usableSources.stream().anyMatch(checker::isDirectOwner)))
+                    .map(source -> identity.withSource(
+                            source.id(), usableSources.stream().anyMatch(checker::isDirectOwner)))
                     .orElseGet(() -> forkGenerator(identity, tableId));
         }
         List<Use> uses = listUses(identity.counterId());
@@ -65,7 +67,8 @@ if (!sources.isEmpty()) {
 
     /** Returns whether {@code identity} is that of a grantee's copy whose source still uses the counter. Otherwise the copy may have replaced it. */
     boolean dependsOnSource(Identity identity) {
-        return !identity.trusted() && identity.sourceTableId() != 0
+        return !identity.trusted()
+                && identity.sourceTableId() != 0
                 && listUses(identity.counterId()).stream().anyMatch(use -> use.table.id() == identity.sourceTableId());
     }
 
@@ -76,7 +79,10 @@ if (!sources.isEmpty()) {
 
     /** Returns those of {@link #listSources} whose INSERT privilege includes the use of the counter. */
     List<TableDefinition> listUsableSources(long counterId) {
-        return listSourceUses(counterId).stream().filter(use -> !lacksPrivilege(use)).map(Use::table).toList();
+        return listSourceUses(counterId).stream()
+                .filter(use -> !lacksPrivilege(use))
+                .map(Use::table)
+                .toList();
     }
 
     /** Returns the generator that {@code write} calls although its table must first stop sharing it. */
@@ -104,11 +110,14 @@ if (!sources.isEmpty()) {
         for (Use use : uses) {
             if (ownedIds.contains(use.table.id()) || ownedIds.contains(use.identity.sourceTableId())) {
                 // The owner's tables are the originals of the new counter.
-UnaryOperator<Identity> replacement = old -> (ownedIds.contains(use.table.id()) && !old.trusted() ? old.withSource(0, false) : old).withCounter(fork.counterId(), fork.restart());
-TableDefinition altered = use.table.withIdentities(use.table.identities().stream()
+                UnaryOperator<Identity> replacement =
+                        old -> (ownedIds.contains(use.table.id()) && !old.trusted() ? old.withSource(0, false) : old)
+                                .withCounter(fork.counterId(), fork.restart());
+                TableDefinition altered = use.table.withIdentities(use.table.identities().stream()
                         .map(old -> old.counterId() == identity.counterId() ? replacement.apply(old) : old)
                         .toList());
-                changed = changed.applySchemaChanges(List.of(new SchemaChange.AlterRelation(altered))).recordRead(altered.id());
+                changed = changed.applySchemaChanges(List.of(new SchemaChange.AlterRelation(altered)))
+                        .recordRead(altered.id());
             }
         }
         return changed;
@@ -123,11 +132,14 @@ TableDefinition altered = use.table.withIdentities(use.table.identities().stream
             return false;
         }
         List<TableDefinition> foreignTables = listSourceUses(use.identity.counterId()).stream()
-                .filter(other -> use.identity.sourceTableId() != 0 || other.identity.sourceTableId() == 0).filter(other -> other.identity.sourceTableId() != use.table.id())
+                .filter(other -> use.identity.sourceTableId() != 0 || other.identity.sourceTableId() == 0)
+                .filter(other -> other.identity.sourceTableId() != use.table.id())
                 .map(Use::table)
                 .filter(other -> other.id() != use.table.id() && !checker.haveSameOwner(other, use.table))
                 .toList();
-        return !foreignTables.isEmpty() && foreignTables.stream().noneMatch(other -> checker.canInsert(other) || checker.canOwnerInsert(use.table, other));
+        return !foreignTables.isEmpty()
+                && foreignTables.stream()
+                        .noneMatch(other -> checker.canInsert(other) || checker.canOwnerInsert(use.table, other));
     }
 
     private List<Use> listSourceUses(long counterId) {
@@ -147,12 +159,11 @@ TableDefinition altered = use.table.withIdentities(use.table.identities().stream
                 .flatMap(relation -> relation instanceof TableDefinition table
                         ? table.identities().stream().map(identity -> new Use(table, identity))
                         : Stream.empty())
-                
                 .collect(ImmutableListMultimap.toImmutableListMultimap(use -> use.identity.counterId(), use -> use));
     }
 
     /** The result starts above every value of {@code identity} so far. An equal {@code seed} yields the same counter, as each run of one statement needs. */
-private Identity forkGenerator(Identity identity, long seed) {
+    private Identity forkGenerator(Identity identity, long seed) {
         long counterId = Hashing.murmur3_128()
                         .newHasher()
                         .putLong(seed)
@@ -162,6 +173,7 @@ private Identity forkGenerator(Identity identity, long seed) {
                 >>> 1;
         long reservedRange =
                 LongMath.saturatedMultiply(identity.increment(), database.readCounterLimit(identity.counterId()));
-        return identity.withCounter(counterId, LongMath.saturatedAdd(identity.restart(), reservedRange)).withSource(0, false);
-}
+        return identity.withCounter(counterId, LongMath.saturatedAdd(identity.restart(), reservedRange))
+                .withSource(0, false);
+    }
 }

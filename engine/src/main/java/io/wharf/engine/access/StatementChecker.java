@@ -116,11 +116,15 @@ final class StatementChecker {
         return findOwnerId(relation).filter(principal.getRoleId()::equals).isPresent();
     }
 
-    boolean isSuperuser() { return principal.isSuperuser(); }
+    boolean isSuperuser() {
+        return principal.isSuperuser();
+    }
 
-boolean haveSameOwner(RelationDefinition first, RelationDefinition second) { return findOwnerId(first).equals(findOwnerId(second)); }
+    boolean haveSameOwner(RelationDefinition first, RelationDefinition second) {
+        return findOwnerId(first).equals(findOwnerId(second));
+    }
 
-boolean canOwnerInsert(RelationDefinition copy, RelationDefinition source) {
+    boolean canOwnerInsert(RelationDefinition copy, RelationDefinition source) {
         return findOwnerId(copy)
                 .flatMap(this::findPrincipal)
                 .filter(owner -> new StatementChecker(owner, session, objects).canInsert(source))
@@ -190,18 +194,26 @@ boolean canOwnerInsert(RelationDefinition copy, RelationDefinition source) {
 
     /** A temporary copy, or that of a grantee, may advance its source's generator only while the user or the copy's owner may insert there. */
     private void checkSharedGenerators(Write write) {
-        if (write.table().identities().isEmpty()) { return; }
-if (session.getGenerators(principal, new CurrentObjects(database, objects.base(), objects.base(), objects.latest())).findUnauthorizedGenerator(write).isPresent()) {
-// SessionAccess.separateGenerators commits outside the transaction, so only a later snapshot has the new generator.
-throw createConflict(write.table());
-}
-SharedGenerators generators = session.getGenerators(principal, objects);
-for (Identity identity : write.table().identities()) { if (!generators.dependsOnSource(identity) && !isOwnedBySession(write.table())) {
+        if (write.table().identities().isEmpty()) {
+            return;
+        }
+        if (session.getGenerators(
+                        principal, new CurrentObjects(database, objects.base(), objects.base(), objects.latest()))
+                .findUnauthorizedGenerator(write)
+                .isPresent()) {
+            // SessionAccess.separateGenerators commits outside the transaction, so only a later snapshot has the new
+            // generator.
+            throw createConflict(write.table());
+        }
+        SharedGenerators generators = session.getGenerators(principal, objects);
+        for (Identity identity : write.table().identities()) {
+            if (!generators.dependsOnSource(identity) && !isOwnedBySession(write.table())) {
                 continue;
             }
-            List<TableDefinition> sources = generators.listSources( identity.counterId());
+            List<TableDefinition> sources = generators.listSources(identity.counterId());
             if (!sources.isEmpty()
-                    && generators.listUsableSources(identity.counterId()).stream().noneMatch(source -> canInsert(source) || canOwnerInsert(write.table(), source))
+                    && generators.listUsableSources(identity.counterId()).stream()
+                            .noneMatch(source -> canInsert(source) || canOwnerInsert(write.table(), source))
                     && CommandQueries.callsFunction(write, Set.of(identity.formatFunctionName()))) {
                 throw Principal.createDenial("permission denied for the generator that table %s shares with table %s"
                         .formatted(write.table().name(), sources.getFirst().name()));

@@ -39,7 +39,7 @@ record BatchExecutor(SessionState session) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(((Write) plan.getCommand()).kind().name());
         session.access.separateGenerators((Write) plan.getCommand());
-StatementBatch batch = new StatementBatch();
+        StatementBatch batch = new StatementBatch();
         for (SqlSession.Execution execution : executions) {
             batch.addExecution(
                     findBatchableWrite((StatementHandle) execution.statement()).orElseThrow(),

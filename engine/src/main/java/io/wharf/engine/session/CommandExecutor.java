@@ -1,6 +1,5 @@
 package io.wharf.engine.session;
 
-import java.util.Optional;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -243,7 +243,7 @@ final class CommandExecutor {
     private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(getCommandName(plan.getCommand()));
-Optional.ofNullable(CommandQueries.findWrite(plan.getCommand())).ifPresent(session.access::separateGenerators);
+        Optional.ofNullable(CommandQueries.findWrite(plan.getCommand())).ifPresent(session.access::separateGenerators);
         Transaction transaction = session.transactions.getTransaction();
         WriteReservation reservation = session.services.admission().createReservation();
         WriteStatement statement;

@@ -1,5 +1,6 @@
 package io.wharf.executor.printer;
 
+import com.google.common.collect.Iterables;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
@@ -89,10 +90,26 @@ final class AggregatePrinter {
     }
 
     SelectBlock printWindow(Plan.Window window, SelectBlock input) {
+        RankedFrames ranks = new RankedFrames(expressions);
+        String condition = ranks.printCondition(window.calls());
+        return condition.isEmpty()
+                ? printWindowCalls(window, input, null)
+                : input.addBranches(
+                        condition,
+                        rows -> printWindowCalls(window, rows, ranks),
+                        rows -> printWindowCalls(window, rows, null));
+    }
+
+    private SelectBlock printWindowCalls(Plan.Window window, SelectBlock input, @Nullable RankedFrames ranks) {
         List<String> items = new ArrayList<>();
         Map<String, String> limitAliases = new LinkedHashMap<>();
         for (WindowCall call : window.calls()) {
-            String suffix = printFilter(call.filter()) + " OVER (" + printSpecification(call, limitAliases) + ")";
+            String suffix = printFilter(call.filter()) + " OVER ("
+                    + printSpecification(
+                            call,
+                            limitAliases,
+                            RankedFrames.listLongNumerics(call).isEmpty() ? null : ranks)
+                    + ")";
             items.add(printCall(
                     call.symbol(),
                     call.function(),
@@ -102,14 +119,14 @@ final class AggregatePrinter {
                     template -> replaceWindowFunction(template, call) + suffix));
         }
         String calls = items.stream().map(item -> ", " + item).collect(Collectors.joining());
-        if (limitAliases.isEmpty()) {
-            return input.addClause(Clause.SELECT, "*" + calls);
-        }
         String limits = limitAliases.entrySet().stream()
-                .map(entry -> entry.getKey() + " AS " + entry.getValue())
-                .collect(Collectors.joining(", "));
-        return input.addClause(Clause.SELECT, "*, " + limits)
-                .addClause(Clause.SELECT, "* EXCLUDE (" + String.join(", ", limitAliases.values()) + ")" + calls);
+                .map(entry -> ", " + entry.getKey() + " AS " + entry.getValue())
+                .collect(Collectors.joining());
+        SelectBlock ranked = ranks == null ? input : ranks.addColumns(input);
+        String addedNames = String.join(
+                ", ", Iterables.concat(limitAliases.values(), ranks == null ? List.of() : ranks.listColumnNames()));
+        return (limits.isEmpty() ? ranked : ranked.addClause(Clause.SELECT, "*" + limits))
+                .addClause(Clause.SELECT, (addedNames.isEmpty() ? "*" : "* EXCLUDE (" + addedNames + ")") + calls);
     }
 
     private static String replaceWindowFunction(String sql, WindowCall call) {
@@ -215,19 +232,23 @@ final class AggregatePrinter {
         return filter == null ? "" : " FILTER (WHERE " + ExpressionPrinter.printSymbol(filter) + ")";
     }
 
-    private String printPartitionAndOrder(WindowCall call) {
+    private static String printPartitionAndOrder(WindowCall call, String order) {
         return (call.partitionBy().isEmpty()
                         ? ""
                         : "PARTITION BY " + ExpressionPrinter.printKeys(call.partitionBy()) + " ")
-                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + printWindowOrder(call) + " ");
+                + (call.orderBy().isEmpty() ? "" : "ORDER BY " + order + " ");
     }
 
     /** Adds to {@code limitAliases} the SQL and alias of each frame limit that the window's input must compute. */
-    private String printSpecification(WindowCall call, Map<String, String> limitAliases) {
+    private String printSpecification(WindowCall call, Map<String, String> limitAliases, @Nullable RankedFrames ranks) {
         WindowCall.Frame frame = call.frame();
-        return printPartitionAndOrder(call) + frame.unit()
-                + " BETWEEN " + printBound(call, frame.start(), limitAliases)
-                + " AND " + printBound(call, frame.end(), limitAliases)
+        String order = ranks != null
+                ? ranks.printKey(call.orderBy().getFirst())
+                        + ExpressionPrinter.printDirection(call.orderBy().getFirst())
+                : printWindowOrder(call);
+        return printPartitionAndOrder(call, order) + frame.unit()
+                + " BETWEEN " + printBound(call, frame.start(), limitAliases, ranks)
+                + " AND " + printBound(call, frame.end(), limitAliases, ranks)
                 + (frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                         ? ""
                         : " EXCLUDE " + printKeywords(frame.exclusion()));
@@ -246,15 +267,14 @@ final class AggregatePrinter {
     /** DuckDB adds a RANGE offset to the sort key, so both must be native numbers, and the sum must not overflow. */
     private String printRangeValue(Expression value) {
         String sql = expressions.printExpression(value);
-        if (value.type().kind() == TypeKind.BIGINT) {
-            return "CAST(" + sql + " AS HUGEINT)";
+        if (NumericTypes.isUnconstrained(value.type())) {
+            return "struct_extract(" + sql + ", 'value')";
         }
-        return NumericTypes.isUnconstrained(value.type())
-                ? expressions.printExpression(Lowering.lowerRangeValue(expressions.wrapFragment(sql, value.type())))
-                : sql;
+        return value.type().kind() == TypeKind.BIGINT ? "CAST(" + sql + " AS HUGEINT)" : sql;
     }
 
-    private String printBound(WindowCall call, WindowCall.Bound bound, Map<String, String> limitAliases) {
+    private String printBound(
+            WindowCall call, WindowCall.Bound bound, Map<String, String> limitAliases, @Nullable RankedFrames ranks) {
         if (bound.offset() instanceof Expression.Constant offset) {
             if (offset.value() == null) {
                 throw new WharfException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
@@ -271,7 +291,9 @@ final class AggregatePrinter {
                         && !isMonotonic(call.orderBy().getFirst(), bound.offset())
                 ? createCalendarOffset(call, bound.kind(), bound.offset(), limitAliases)
                 : ComparisonPrinter.narrowNumeric(bound.offset());
-        String sql = printRangeValue(offset);
+        String sql = ranks != null
+                ? ranks.printOffset(call.orderBy().getFirst(), bound.kind(), bound.offset())
+                : printRangeValue(offset);
         return (bound.offset() instanceof Expression.Constant
                         ? sql
                         : "coalesce(" + sql + ", error('22004:frame offset must not be null'))")
@@ -295,7 +317,7 @@ final class AggregatePrinter {
         SortKey key = call.orderBy().getFirst();
         String limitSql = (key.descending() ? "min(" : "max(")
                 + expressions.printExpression(Lowering.lowerCalendarLimit(key, kind, offset)) + ") OVER ("
-                + printPartitionAndOrder(call) + "ROWS UNBOUNDED PRECEDING)";
+                + printPartitionAndOrder(call, printWindowOrder(call)) + "ROWS UNBOUNDED PRECEDING)";
         String alias = limitAliases.computeIfAbsent(limitSql, _ -> "frame_limit_" + limitAliases.size());
         // No interval leads to an infinite limit, and any offset leaves an infinite key unchanged.
         Expression limit = expressions.wrapFragment(

@@ -95,22 +95,6 @@ final class Lowering {
         return new Expression.Call(function, List.of(rowCount));
     }
 
-    /** Converts an unconstrained numeric to a static scale, or fails with 0A000 if that would round it. */
-    static Expression lowerRangeValue(Expression numeric) {
-        ScalarFunction function = new ScalarFunction(
-                "range value",
-                List.of(numeric.type()),
-                DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE,
-                Volatility.IMMUTABLE,
-                true,
-                "CASE WHEN struct_extract({0}, 'excess') <> '' THEN {java} ELSE struct_extract({0}, 'value') END",
-                (_, _) -> {
-                    throw WharfException.createUnsupported(
-                            "a RANGE offset on numerics with more than 20 fractional digits");
-                });
-        return new Expression.Call(function, List.of(numeric));
-    }
-
     /** Converts an exact {@code number} to an unconstrained numeric for a comparison, saturating where it is out of range. */
     static Expression clampNumeric(Expression number) {
         int integerDigits = NumericTypes.countIntegerDigits(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
@@ -139,7 +123,7 @@ final class Lowering {
         return subtractsOffset(key, kind) ? applyOperator("-", timestamp, limit) : applyOperator("-", limit, timestamp);
     }
 
-    private static boolean subtractsOffset(SortKey key, WindowCall.BoundKind kind) {
+    static boolean subtractsOffset(SortKey key, WindowCall.BoundKind kind) {
         return (kind == WindowCall.BoundKind.PRECEDING) != key.descending();
     }
 

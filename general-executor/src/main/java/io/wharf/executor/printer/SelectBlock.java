@@ -3,6 +3,7 @@ package io.wharf.executor.printer;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * One SELECT under construction. Consecutive plan nodes share a block while their clauses follow SQL's order of
@@ -63,6 +64,23 @@ final class SelectBlock {
         SelectBlock block = new SelectBlock(leftItem + " " + joinKeywords + " " + rightItem + conditionClause, aliases);
         block.isJoin = true;
         return block;
+    }
+
+    /** Returns the block that {@code ifAny} makes of this one if any row satisfies {@code condition}, and otherwise that of {@code ifNone}. */
+    SelectBlock addBranches(String condition, UnaryOperator<SelectBlock> ifAny, UnaryOperator<SelectBlock> ifNone) {
+        String name = aliases.get();
+        String test = "EXISTS (SELECT 1 FROM %s WHERE %s)".formatted(name, condition);
+        return new SelectBlock(
+                "(WITH %s AS MATERIALIZED (%s) (%s) UNION ALL (%s)) %s"
+                        .formatted(
+                                name,
+                                printSql(),
+                                ifAny.apply(new SelectBlock(name, aliases).addClause(Clause.WHERE, test))
+                                        .printSql(),
+                                ifNone.apply(new SelectBlock(name, aliases).addClause(Clause.WHERE, "NOT " + test))
+                                        .printSql(),
+                                aliases.get()),
+                aliases);
     }
 
     String printSql() {

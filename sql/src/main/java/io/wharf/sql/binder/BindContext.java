@@ -17,7 +17,6 @@ import io.wharf.sql.plan.Symbol;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -40,13 +39,14 @@ final class BindContext {
     private final PastTables pastTables;
     private final Coercions coercions = new Coercions(this);
     private final TextForms textForms = new TextForms();
+    private final TrailingSpaces trailingSpaces = new TrailingSpaces();
     private final DerivedCollations collations = new DerivedCollations();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
     private int groupingSetDepth;
-    private final Set<Expression> castConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final IdentityHashMap<Expression, SqlType> constantTypes = new IdentityHashMap<>();
+    private final Set<Symbol> columnSymbols = new HashSet<>();
     private final Set<Long> cascadedRelationIds = new HashSet<>();
-    private boolean retainsNumericCasts;
     private final Set<Symbol> keyDependentSymbols = new HashSet<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
     private final List<Plan> definitionPlans = new ArrayList<>(0);
@@ -117,6 +117,10 @@ final class BindContext {
         return lockedScans;
     }
 
+    TrailingSpaces getTrailingSpaces() {
+        return trailingSpaces;
+    }
+
     TextForms getTextForms() {
         return textForms;
     }
@@ -130,25 +134,22 @@ final class BindContext {
         return mayLackRows;
     }
 
-    /** Keeps an explicit cast of a numeric to its inferred type in the plan, where {@link DeclaredTypes} reads it. */
-    void retainNumericCasts() {
-        retainsNumericCasts = true;
-    }
-
-    boolean isRetainingNumericCasts() {
-        return retainsNumericCasts;
+    /** Returns the mutable set of the symbols that stand for table columns, and so have declared types. */
+    Set<Symbol> getColumnSymbols() {
+        return columnSymbols;
     }
 
     /** Remembers that this instance of {@code expression} is the result of an explicit cast, if that was evaluated. */
     Expression recordCastResult(Expression expression) {
         if (expression instanceof Expression.Constant) {
-            castConstants.add(expression);
+            constantTypes.put(expression, expression.type());
         }
         return expression;
     }
 
-    boolean isCastResult(Expression.Constant constant) {
-        return castConstants.contains(constant);
+    /** Returns the mutable map from each constant that stems from an explicit cast to the type of that cast. */
+    IdentityHashMap<Expression, SqlType> getConstantTypes() {
+        return constantTypes;
     }
 
     /** Runs {@code binder}, and puts the inferred type of each quoted literal into {@code typesByOffset}. */
@@ -215,6 +216,7 @@ final class BindContext {
         scannedTableIds.add(table.id());
         scans.add(new Plan.TableScan(
                 table, createSymbols(table.getColumnTypes()), withRowAddress ? createSymbol(SqlType.BIGINT) : null));
+        columnSymbols.addAll(scans.getLast().columns());
         return scans.getLast();
     }
 
@@ -260,7 +262,9 @@ final class BindContext {
     Plan createSystemScan(TableDefinition table) {
         String name = table.schemaName() + "." + table.name();
         inputRelationNames.add(name);
-        return new Plan.InputRelation(name, createSymbols(table.getColumnTypes()));
+        List<Symbol> columns = createSymbols(table.getColumnTypes());
+        columnSymbols.addAll(columns);
+        return new Plan.InputRelation(name, columns);
     }
 
     Set<String> getInputRelationNames() {

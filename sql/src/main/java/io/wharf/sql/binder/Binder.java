@@ -86,8 +86,9 @@ public final class Binder {
 
     /** Binds a query whose rows are sent to the client. */
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
-        BoundQuery bound = QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY);
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
+        BoundQuery bound = calls.convertArraysToResults(
+                QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY));
         List<Expression> outputs = bound.outputs().stream()
                 .map(output -> calls.convertToResult(output, !query.orderBy().isEmpty()))
                 .toList();

@@ -29,11 +29,13 @@ record BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
         Plan plan = toPlan(context);
         List<Symbol> symbols = plan.outputs();
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);
+        DeclaredTypes declaredTypes = DeclaredTypes.createForResult(context, plan);
         return new Command.Query(
-                plan,
+                context.getTrailingSpaces().restoreSpaces(plan),
                 IntStream.range(0, names.size())
-                        .mapToObj(index ->
-                                ColumnSources.describeColumn(context, plan, symbols.get(index), names.get(index)))
+                        .mapToObj(index -> ColumnSources.describeColumn(
+                                        context, plan, symbols.get(index), names.get(index))
+                                .withModifiers(declaredTypes.findModifiers(symbols.get(index))))
                         .toList());
     }
 

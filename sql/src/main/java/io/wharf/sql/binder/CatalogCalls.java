@@ -18,6 +18,9 @@ import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SortKey;
+import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.sql.system.SystemCatalog;
@@ -109,6 +112,56 @@ final class CatalogCalls {
                 .createFunctionCall(
                         "wharf_append_oid", List.of(formatName(value, alias), context.repeatExpression(value)));
         return context.getCoercions().coerce(pair, alias.getResultType(), CastContext.EXPLICIT);
+    }
+
+    /** Returns {@code value} in its representation in a query result if it is an array of an OID alias type, otherwise unchanged. */
+    Expression convertArrayToResult(Expression value) {
+        SqlType elementType = value.type().elementType();
+        if (elementType == null || findAliasType(elementType).isEmpty()) {
+            return value;
+        }
+        Projection row = new Projection(context, FromBinder.SINGLE_ROW);
+        Expression array = new Expression.Column(row.add(value));
+        Symbol element = context.createSymbol(elementType);
+        Symbol ordinal = context.createSymbol(SqlType.BIGINT);
+        Projection elements = Projection.extendInput(
+                context, new Plan.TableFunction("unnest", List.of(array), true, List.of(element, ordinal)));
+        Symbol name = elements.add(convertToResult(new Expression.Column(element), false));
+        SqlType type = SqlType.createArray(name.type());
+        Plan names = Plans.selectOutputs(
+                new Plan.Sort(elements.build(), List.of(new SortKey(ordinal, false, false))), List.of(name));
+        Expression result = new Expression.Case(
+                type,
+                List.of(new Expression.When(new Expression.IsNull(array), Coercions.createNull(type))),
+                new Expression.ArraySubquery(type, names));
+        return new Expression.ScalarSubquery(type, Projection.projectOutputs(context, row.build(), List.of(result)));
+    }
+
+    /** Applies {@link #convertArrayToResult} to the outputs of {@code query}, below its ORDER BY, whose order a subquery would not preserve. */
+    BoundQuery convertArraysToResults(BoundQuery query) {
+        List<Plan.Assignment> assignments = new ArrayList<>();
+        List<Expression> outputs = new ArrayList<>(query.outputs());
+        for (int index = 0; index < outputs.size(); index++) {
+            Expression result = convertArrayToResult(outputs.get(index));
+            if (!result.type().equals(outputs.get(index).type())) {
+                assignments.add(new Plan.Assignment(context.createSymbol(result.type()), result));
+                outputs.set(index, new Expression.Column(assignments.getLast().symbol()));
+            }
+        }
+        return assignments.isEmpty()
+                ? query
+                : new BoundQuery(appendBelowSort(query.input(), assignments), query.names(), outputs);
+    }
+
+    private static Plan appendBelowSort(Plan plan, List<Plan.Assignment> assignments) {
+        return switch (plan) {
+            case Plan.With with -> new Plan.With(with.tables(), appendBelowSort(with.input(), assignments));
+            case Plan.Sort _, Plan.Limit _ -> Plans.mapInputs(plan, input -> appendBelowSort(input, assignments));
+            case Plan.Project project
+            when project.input().outputs().containsAll(project.outputs()) ->
+                appendBelowSort(project.input(), assignments);
+            default -> Plans.appendOutputs(plan, assignments);
+        };
     }
 
     /** Returns the OID if {@code output} is a result of {@link #convertToResult} for an OID alias type, otherwise null. */

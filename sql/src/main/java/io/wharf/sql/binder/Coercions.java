@@ -86,7 +86,7 @@ final class Coercions {
     List<Expression> coerceArguments(List<Expression> arguments, List<SqlType> parameterTypes) {
         List<Expression> coerced = new ArrayList<>(arguments.size());
         for (int index = 0; index < arguments.size(); index++) {
-            coerced.add(coerce(arguments.get(index), parameterTypes.get(index), CastContext.ASSIGNMENT));
+            coerced.add(coerceAlternative(arguments.get(index), parameterTypes.get(index), CastContext.ASSIGNMENT));
         }
         return coerced;
     }
@@ -204,8 +204,15 @@ final class Coercions {
 
     List<Expression> coerceAll(List<Expression> expressions, SqlType target, CastContext castContext) {
         return expressions.stream()
-                .map(expression -> coerce(expression, target, castContext))
+                .map(expression -> coerceAlternative(expression, target, castContext))
                 .toList();
+    }
+
+    private Expression coerceAlternative(Expression expression, SqlType target, CastContext castContext) {
+        TrailingSpaces spaces = context.getTrailingSpaces();
+        return spaces.needsTrimming(expression, target)
+                ? spaces.trimValue(expression, this)
+                : coerce(expression, target, castContext);
     }
 
     private Expression coerceUnknown(Expression expression, SqlType target, CastContext castContext) {
@@ -234,7 +241,7 @@ final class Coercions {
         context.getTextForms().recordCast(operand.type(), target);
         if (operand instanceof Expression.Constant constant) {
             try {
-                return new Expression.Constant(
+                Expression result = new Expression.Constant(
                         target,
                         Casts.castValue(
                                 constant.value(),
@@ -242,6 +249,13 @@ final class Coercions {
                                 target,
                                 castContext,
                                 context.getEnvironment().timeZone()));
+                SqlType declaredType = castContext == CastContext.EXPLICIT
+                        ? null
+                        : context.getConstantTypes().get(constant);
+                if (declaredType != null && declaredType.getOid() == target.getOid()) {
+                    context.getConstantTypes().put(result, declaredType);
+                }
+                return result;
             } catch (WharfException _) {
                 // The cast fails at run time instead, and only if its branch is evaluated.
             }

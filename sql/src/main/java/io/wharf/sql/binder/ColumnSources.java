@@ -35,7 +35,9 @@ final class ColumnSources {
                         .columns()
                         .get(scan.columns().indexOf(symbol))
                         .id();
-                yield tableOid == null ? computed : new ResultColumn(name, symbol.type(), tableOid, columnNumber);
+                yield tableOid == null
+                        ? computed
+                        : new ResultColumn(name, symbol.type(), computed.modifiers(), tableOid, columnNumber);
             }
             case Plan.Project project -> {
                 for (Plan.Assignment assignment : project.assignments()) {

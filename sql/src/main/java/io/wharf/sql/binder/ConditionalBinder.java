@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** Binds CASE, COALESCE and NULLIF. */
 final class ConditionalBinder {
+    /** The written form of the NULL result of NULLIF, which does not affect the type modifiers. */
+    static final String IMPLIED_NULL = "NULL of NULLIF";
+
     private final ExpressionBinder binder;
     private final BindContext context;
     private final Coercions coercions;
@@ -108,7 +111,10 @@ final class ConditionalBinder {
         Expression value = context.repeatExpression(
                 switch (left.type().kind()) {
                     case REAL, DATE, TIMESTAMP -> left;
-                    case VARCHAR -> coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
+                    case VARCHAR ->
+                        equality.left().type().kind() == TypeKind.CHAR
+                                ? context.getTrailingSpaces().trimValue(left, coercions)
+                                : coercions.coerce(equality.left(), SqlType.TEXT, CastContext.IMPLICIT);
                     case CHAR ->
                         equality.right().type().kind() == TypeKind.CHAR
                                 ? left
@@ -119,7 +125,7 @@ final class ConditionalBinder {
                 value.type(),
                 List.of(new Expression.When(
                         context.recordLowering(equality, Aggregation.IMPLIED_FORM),
-                        Coercions.createNull(value.type()))),
+                        context.recordLowering(Coercions.createNull(value.type()), IMPLIED_NULL))),
                 value);
     }
 }

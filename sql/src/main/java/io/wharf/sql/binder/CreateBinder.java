@@ -214,12 +214,16 @@ final class CreateBinder {
 
     /** Returns the table that has the columns of {@code query}, whose names are {@code names}. */
     private TableDefinition defineColumns(
-            SchemaSyntax.NewRelation relation, List<Identifier> aliases, List<String> names, Plan query) {
+            SchemaSyntax.NewRelation relation,
+            List<Identifier> aliases,
+            List<String> names,
+            Plan query,
+            DeclaredTypes declaredTypes) {
         if (aliases.size() > names.size()) {
             throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
         TableBuilder builder = startTable(relation);
-        Iterator<SqlType> types = DeclaredTypes.findColumnTypes(context, query).iterator();
+        Iterator<SqlType> types = declaredTypes.findColumnTypes().iterator();
         Iterator<Expression> outputs = Field.referenceSymbols(query.outputs()).iterator();
         ColumnNames.applyAliases(names, aliases, "query")
                 .forEach(name -> builder.addColumn(
@@ -228,7 +232,6 @@ final class CreateBinder {
     }
 
     Command bindCreateTableAs(SchemaSyntax.CreateTableAs create) {
-        context.retainNumericCasts();
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);
@@ -236,7 +239,12 @@ final class CreateBinder {
             throw WharfException.createUnsupported("a table column of type int2vector or oidvector")
                     .withHint("Cast the value to text.");
         }
-        TableDefinition table = defineColumns(create.relation(), create.columnNames(), query.names(), plan);
+        TableDefinition table = defineColumns(
+                create.relation(),
+                create.columnNames(),
+                query.names(),
+                plan,
+                DeclaredTypes.createForResult(context, plan));
         Command.ChangeSchema change =
                 createRelation("CREATE TABLE AS", table, create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();
@@ -264,7 +272,8 @@ final class CreateBinder {
                 new SchemaSyntax.NewRelation(create.relation().name(), temporary, false),
                 create.columnNames(),
                 query.names(),
-                plan);
+                plan,
+                DeclaredTypes.createForView(context, plan));
         RelationDefinition replaced = create.orReplace()
                 ? catalog.findRelation(shape.schemaName(), shape.name()).orElse(null)
                 : null;
@@ -285,7 +294,8 @@ final class CreateBinder {
 
     /** Returns the column types that the query of {@code view} would get today. */
     private List<SqlType> deriveColumnTypes(ViewDefinition view) {
-        return DeclaredTypes.findColumnTypes(context, relations.expandView(view).toPlan(context));
+        return DeclaredTypes.createForView(context, relations.expandView(view).toPlan(context))
+                .findColumnTypes();
     }
 
     private void checkReplacement(RelationDefinition replaced, ViewDefinition view) {

@@ -248,15 +248,25 @@ final class ExpressionBinder {
         }
         boolean toText = Comparisons.isDirectlyComparable(cast.type(), SqlType.TEXT);
         Expression operand = bind(cast.operand());
-        if (context.isRetainingNumericCasts()
-                && cast.type().scale() != SqlType.UNSPECIFIED
-                && cast.type().equals(operand.type())) {
+        if (cast.type().equals(operand.type()) && mayHaveInferredModifiers(operand)) {
+            // DeclaredTypes reads this cast.
             return new Expression.Cast(cast.type(), operand, CastContext.EXPLICIT);
         }
+        CatalogCalls calls = new CatalogCalls(this);
         return coercions.coerce(
-                toText ? new CatalogCalls(this).convertToNames(List.of(operand)).getFirst() : operand,
+                toText
+                        ? calls.convertArrayToResult(
+                                calls.convertToNames(List.of(operand)).getFirst())
+                        : operand,
                 CatalogVectors.keepLowerBound(operand.type(), cast.type()),
                 CastContext.EXPLICIT);
+    }
+
+    private boolean mayHaveInferredModifiers(Expression value) {
+        return value.type().encodeModifiers() >= 0
+                && !(value instanceof Expression.Constant)
+                && !(value instanceof Expression.Column column
+                        && context.getColumnSymbols().contains(column.symbol()));
     }
 
     private Expression bindArray(ExpressionSyntax.ArrayLiteral array, @Nullable SqlType declaredType) {

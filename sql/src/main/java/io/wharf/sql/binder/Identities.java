@@ -32,7 +32,8 @@ final class Identities {
         }
         return restartIdentity(
                 column,
-                new Identity(column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment(), 0, false),
+                new Identity(
+                        column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment(), 0, false),
                 clause.start());
     }
 
@@ -45,7 +46,9 @@ final class Identities {
                 GeneratedIds.generateId(),
                 identity.start(),
                 value,
-                identity.increment(), 0, false);
+                identity.increment(),
+                0,
+                false);
     }
 
     /** Throws 22023 unless a generator of {@code column} can start at {@code value}. */

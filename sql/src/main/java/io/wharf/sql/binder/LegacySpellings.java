@@ -3,11 +3,15 @@ package io.wharf.sql.binder;
 import com.google.common.base.CharMatcher;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.ViewDefinition;
 import io.wharf.data.format.LegacyDateTimeParser;
 import io.wharf.data.format.LegacyIntervalParser;
 import io.wharf.data.format.TextFormat;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.plan.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -105,6 +109,19 @@ final class LegacySpellings {
                 default -> throw error;
             };
         }
+    }
+
+    /** Up to 9d61dbd5, {@code nullif(varchar, char)} was {@code text}. A column of {@code view} that was stored with that type keeps it. */
+    static BoundQuery convertOutputs(BindContext context, ViewDefinition view, BoundQuery query) {
+        List<Expression> outputs = new ArrayList<>(query.outputs());
+        for (int index = 0; index < Math.min(outputs.size(), view.columns().size()); index++) {
+            if (outputs.get(index).type().equals(SqlType.of(TypeKind.CHAR))
+                    && view.columns().get(index).type().equals(SqlType.TEXT)) {
+                outputs.set(
+                        index, context.getCoercions().coerce(outputs.get(index), SqlType.TEXT, CastContext.IMPLICIT));
+            }
+        }
+        return new BoundQuery(query.input(), query.names(), outputs);
     }
 
     private static boolean isInDefinition(BindContext context) {

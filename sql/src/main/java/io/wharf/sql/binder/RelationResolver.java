@@ -211,7 +211,7 @@ final class RelationResolver {
             return QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), Scope.EMPTY);
         });
         expandedView = enclosingView;
-        Plan plan = query.toPlan(context);
+        Plan plan = LegacySpellings.convertOutputs(context, view, query).toPlan(context);
         if (enclosingView == null) {
             context.getDefinitionPlans().add(plan);
         }

@@ -165,7 +165,8 @@ final class TableBuilder {
                 source.start(),
                 source.restart(),
                 source.increment(),
-                source.sourceTableId(), source.trusted()));
+                source.sourceTableId(),
+                source.trusted()));
     }
 
     /** Restarts at {@code value}, or at the start value if it is null. */

@@ -60,9 +60,15 @@ final class TextForms {
         if (BOUND_PRESERVING_FUNCTIONS.contains(name)) {
             argumentTypes.forEach(TextForms::checkLowerBound);
         }
-        if (FORMATTING_FUNCTIONS.contains(name) || name.contains("json") || name.contains("~")) {
+        if (readsTextForm(name)) {
             argumentTypes.forEach(this::checkType);
         }
+    }
+
+    static boolean readsTextForm(String functionName) {
+        return FORMATTING_FUNCTIONS.contains(functionName)
+                || functionName.contains("json")
+                || functionName.contains("~");
     }
 
     /** Throws 0A000 if the text form of {@code source} is inexact and a column of type {@code target} stores it. */

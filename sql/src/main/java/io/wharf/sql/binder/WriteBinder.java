@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.WriteSyntax;
@@ -11,6 +10,7 @@ import io.wharf.sql.command.WriteKeys;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -64,18 +64,22 @@ final class WriteBinder {
             BindContext context, TableDefinition table, Operation operation, UnaryOperator<Plan> addCommonTables) {
         Plan changes = operation.query().toPlan(context);
         List<String> names = operation.query().names();
-        List<SqlType> types = changes.getOutputTypes()
+        List<Symbol> symbols = changes.outputs()
                 .subList(
                         Write.FIRST_COLUMN_INDEX + table.columns().size(),
                         changes.outputs().size());
-        types.subList(0, names.size()).forEach(context.getTextForms()::checkType);
+        symbols.subList(0, names.size())
+                .forEach(symbol -> context.getTextForms().checkType(symbol.type()));
+        DeclaredTypes declaredTypes = DeclaredTypes.createForResult(context, changes);
         List<ResultColumn> returning = IntStream.range(0, names.size())
-                .mapToObj(index -> new ResultColumn(names.get(index), types.get(index)))
+                .mapToObj(index -> new ResultColumn(
+                                names.get(index), symbols.get(index).type())
+                        .withModifiers(declaredTypes.findModifiers(symbols.get(index))))
                 .toList();
         return new Write(
                 operation.kind(),
                 table,
-                addCommonTables.apply(changes),
+                context.getTrailingSpaces().restoreSpaces(addCommonTables.apply(changes)),
                 operation.repeatPolicy(),
                 returning,
                 operation.keys(),

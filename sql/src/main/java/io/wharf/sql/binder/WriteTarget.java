@@ -16,6 +16,7 @@ import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -231,14 +232,16 @@ final class WriteTarget {
         }
         context.getRelations().recordScan(table);
         Projection projection = Projection.extendInput(context, change.input());
-        List<Expression> row = Field.referenceSymbols(projection.addAll(change.newRow()));
+        List<Symbol> columns = projection.addAll(change.newRow());
+        context.getColumnSymbols().addAll(columns);
+        List<Expression> row = Field.referenceSymbols(columns);
         outputs.addAll(row);
         Namespace namespace = addSources.apply(nameRow(row));
         if (!namespace.hasRelation("old") && !namespace.hasRelation("new")) {
             List<Expression> insertedRow = row.stream()
                     .map(value -> selectValue(
                             List.of(new Expression.When(change.insertsRow(), value)),
-                            Coercions.createNull(value.type())))
+                            context.recordCastResult(Coercions.createNull(value.type()))))
                     .toList();
             namespace = namespace.concatenate(nameRow("old", change.oldRow())
                     .concatenate(nameRow("new", insertedRow))

@@ -76,7 +76,8 @@ public final class CastFunctions {
     private static @Nullable String findTextTemplate(SqlType from, SqlType to) {
         boolean isUnbounded = to.precision() == SqlType.UNSPECIFIED;
         return switch (from.kind()) {
-            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, JSON, JSONB ->
+            case INTERNAL_CHAR -> Definition.guardTemplate(NATIVE_CAST, "strlen({0}) > 1");
+            case TEXT, VARCHAR, CHAR, NAME, JSON, JSONB ->
                 isUnbounded ? NATIVE_CAST : Definition.guardTemplate(NATIVE_CAST, "strlen({0}) > " + to.precision());
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, UUID -> isUnbounded ? NATIVE_CAST : null;
             default -> null;

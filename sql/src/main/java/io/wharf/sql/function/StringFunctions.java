@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.CharMatcher;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -98,6 +99,17 @@ final class StringFunctions {
                 .withJava(call -> countCodePoints(call.getText(0)));
         registry.define("octet_length(T) -> int4 for T in text, bpchar")
                 .withJava(call -> call.formatValue(0).getBytes(StandardCharsets.UTF_8).length);
+        registry.define("wharf_trim_bpchar(T) -> bpchar for T in text, bpchar")
+                .withSql("rtrim({0}, ' ')")
+                .withJava(call -> CharMatcher.is(' ').trimTrailingFrom(call.getText(0)));
+        registry.define("wharf_keep_bpchar(T) -> bpchar for T in text, bpchar").withJava(call -> call.formatValue(0));
+        registry.define("wharf_check_bpchar(T) -> bpchar for T in text, bpchar").withJava(call -> {
+            if (call.formatValue(0).endsWith(" ")) {
+                throw WharfException.createUnsupported("this use of the trailing spaces of nullif(varchar, char)")
+                        .withHint("Cast the char(n) argument or the result to text.");
+            }
+            return call.getText(0);
+        });
         registry.define("bit_length(text) -> int4")
                 .withJava(call -> (long) Byte.SIZE * call.getText(0).getBytes(StandardCharsets.UTF_8).length);
         registry.define("position, strpos(text, text) -> int4")

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,20 @@ public final class ConstantChecker {
             checkUsedExpressions(plan, definitionPlans, session);
             return plan;
         });
+    }
+
+    /** Returns the constant to which PostgreSQL's planner folds {@code expression}, or null if there is none or it fails. */
+    public static Expression.@Nullable Constant findConstant(Expression expression) {
+        ConstantChecker checker = new ConstantChecker(List.of(), ImmutableCallSession.INSTANCE);
+        try {
+            Result result = AllocationBudget.NODE.runWithinBudget(() -> checker.evaluateExpression(expression));
+            return result instanceof Known known ? new Expression.Constant(expression.type(), known.value()) : null;
+        } catch (WharfException failure) {
+            if (!failure.getSqlState().isDataException()) {
+                throw failure;
+            }
+            return null;
+        }
     }
 
     private static void checkUsedExpressions(Plan plan, List<Plan> definitionPlans, SessionContext session) {
@@ -202,6 +217,13 @@ public final class ConstantChecker {
                 applyFunction(
                         cast, CastFunctions.createFunction(cast.operand().type(), cast.type(), cast.context()), values);
             case Expression.Not _ -> new Known(Boolean.FALSE.equals(values[0]));
+            case Expression.InList list
+            when !Arrays.asList(values).contains(null) && !list.operand().type().equals(SqlType.JSONB) ->
+                new Known(Arrays.stream(values)
+                        .skip(1)
+                        .anyMatch(item ->
+                                Values.compareValues(Objects.requireNonNull(values[0]), Objects.requireNonNull(item))
+                                        == 0));
             case Expression.IsNull _ -> new Known(values[0] == null);
             case Expression.ArrayConstructor _ -> new Known(Arrays.asList(values));
             case Expression.Comparison comparison

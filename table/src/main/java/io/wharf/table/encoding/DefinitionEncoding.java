@@ -129,7 +129,8 @@ public final class DefinitionEncoding {
                         .setStart(identity.start())
                         .setRestart(identity.restart())
                         .setIncrement(identity.increment())
-                        .setSourceTableId(identity.trusted() ? 0 : identity.sourceTableId()).setTrustedSourceTableId(identity.trusted() ? identity.sourceTableId() : 0));
+                        .setSourceTableId(identity.trusted() ? 0 : identity.sourceTableId())
+                        .setTrustedSourceTableId(identity.trusted() ? identity.sourceTableId() : 0));
     }
 
     private static void encodeIndex(IndexDefinition index, RelationRecord.Index.Builder builder) {
@@ -173,7 +174,8 @@ public final class DefinitionEncoding {
                 identity.getStart(),
                 identity.getRestart(),
                 identity.getIncrement(),
-                Math.max(identity.getSourceTableId(), identity.getTrustedSourceTableId()), identity.getTrustedSourceTableId() != 0);
+                Math.max(identity.getSourceTableId(), identity.getTrustedSourceTableId()),
+                identity.getTrustedSourceTableId() != 0);
     }
 
     private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {
