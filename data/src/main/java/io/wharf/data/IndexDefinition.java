@@ -5,7 +5,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index that CREATE INDEX declared. It is metadata only: it enforces nothing, and no query reads it.
+ * An index that CREATE INDEX declared.
  *
  * @param predicateSql the text of the WHERE condition, or null
  * @param columnIds every column that the keys, the included columns or the predicate read
@@ -24,6 +24,11 @@ public record IndexDefinition(
             String operatorClass,
             boolean descending,
             boolean nullsFirst) {}
+
+    /** Returns whether a key is an expression, or there is a predicate. */
+    public boolean hasExpressions() {
+        return predicateSql != null || keys.stream().anyMatch(key -> key.expressionSql != null);
+    }
 
     public IndexDefinition withName(String newName) {
         return new IndexDefinition(newName, method, keys, includedColumnIds, predicateSql, columnIds);

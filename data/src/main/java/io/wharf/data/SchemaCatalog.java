@@ -1,12 +1,40 @@
 package io.wharf.data;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /** The schemas, tables and views of one database at one version. Immutable. */
 public interface SchemaCatalog {
+    SchemaCatalog WITHOUT_SCHEMAS = new SchemaCatalog() {
+        @Override
+        public Set<String> getSchemaNames() {
+            return Set.of();
+        }
+
+        @Override
+        public Collection<RelationDefinition> getRelations() {
+            return List.of();
+        }
+
+        @Override
+        public Optional<RelationDefinition> findRelation(String schemaName, String relationName) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Optional<RelationDefinition> findRelation(long relationId) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Map<AccessKey, AccessList> getAccessLists() {
+            return Map.of();
+        }
+    };
+
     Set<String> getSchemaNames();
 
     Collection<RelationDefinition> getRelations();

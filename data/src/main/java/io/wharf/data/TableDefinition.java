@@ -61,6 +61,13 @@ public record TableDefinition(
         return columnIds;
     }
 
+    public ColumnDefinition getColumnById(int columnId) {
+        return columns.stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElseThrow();
+    }
+
     public List<SqlType> getColumnTypes() {
         return columns.stream().map(ColumnDefinition::type).toList();
     }
@@ -105,6 +112,21 @@ public record TableDefinition(
                 newIdentities,
                 keyName,
                 indexes,
+                comments);
+    }
+
+    public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                newIndexes,
                 comments);
     }
 

@@ -50,9 +50,13 @@ abstract class EngineTestBase {
         return null;
     }
 
+    boolean hasColumnCache() {
+        return true;
+    }
+
     @BeforeAll
     void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster(directory, getWriteLimits(), getSessionLimits(), getWriteGroup());
+        cluster = new TestCluster(directory, getWriteLimits(), getSessionLimits(), getWriteGroup(), hasColumnCache());
     }
 
     @AfterAll

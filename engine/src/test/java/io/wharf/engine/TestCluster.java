@@ -37,6 +37,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +99,7 @@ final class TestCluster implements AutoCloseable {
     });
     private final Catalog catalog = new Catalog(store);
     private final @Nullable TestWriteGroup group;
+    private final boolean hasColumnCache;
     private final Closer closer = Closer.create();
     private final List<CommitService> commitServices = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
@@ -108,7 +110,17 @@ final class TestCluster implements AutoCloseable {
             WriteLimits writeLimits,
             SessionMemory.Limits sessionLimits,
             @Nullable TestWriteGroup group) {
+        this(directory, writeLimits, sessionLimits, group, true);
+    }
+
+    TestCluster(
+            Path directory,
+            WriteLimits writeLimits,
+            SessionMemory.Limits sessionLimits,
+            @Nullable TestWriteGroup group,
+            boolean hasColumnCache) {
         this.group = group;
+        this.hasColumnCache = hasColumnCache;
         catalog.putRole(new Role(ADMIN_NAME, true, ScramVerifier.createFromPassword("password")));
         GROUP_NAMES.forEach(
                 groupName -> startNode(directory.resolve(groupName), groupName, writeLimits, sessionLimits));
@@ -212,7 +224,9 @@ final class TestCluster implements AutoCloseable {
         LocalExecutor executor = new LocalExecutor(
                 general,
                 storage.getFileCache(),
-                ColumnCache.Settings.createDefault(fileDirectory.resolve("columns"), MEMORY_BYTES));
+                hasColumnCache
+                        ? ColumnCache.Settings.createDefault(fileDirectory.resolve("columns"), MEMORY_BYTES)
+                        : new ColumnCache.Settings(fileDirectory.resolve("columns"), 0, 0, Duration.ZERO));
         closer.register(executor::close);
         // With these limits, tables of a few pages are joined through their keys, in several windows.
         KeyJoinExecutor keyJoins =

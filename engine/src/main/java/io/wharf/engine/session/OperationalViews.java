@@ -15,10 +15,12 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.index.IndexSize;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The rows of the system tables that describe running work, nodes, ownership and storage. */
 final class OperationalViews {
@@ -60,14 +62,13 @@ final class OperationalViews {
                         .map(OperationalViews::describeDatabase)
                         .toList();
             case "wharf_table_storage" ->
-                snapshot.getCatalog().getRelations().stream()
-                        .filter(TableDefinition.class::isInstance)
-                        .filter(table -> {
-                            Securable object = session.access.getDatabase().getRelation(snapshot.getCatalog(), table);
-                            return viewer.hasPrivilege(object, Privilege.SELECT)
-                                    || session.access.ownsObject(object, table.schemaName());
-                        })
-                        .map(table -> describeStorage(snapshot.getTable(table.id())))
+                streamVisibleTables(session, viewer, snapshot)
+                        .map(OperationalViews::describeStorage)
+                        .toList();
+            case "wharf_index_storage" ->
+                streamVisibleTables(session, viewer, snapshot)
+                        .flatMap(table -> IndexSize.measureIndexes(table).stream()
+                                .map(size -> describeIndex(table.getDefinition(), size)))
                         .toList();
             case "wharf_node_usage" ->
                 listSuppliedRows(tableName, session).stream()
@@ -78,6 +79,29 @@ final class OperationalViews {
                         .toList();
             default -> listSuppliedRows(tableName, session);
         };
+    }
+
+    private static Stream<TableSnapshot> streamVisibleTables(
+            SessionState session, Principal viewer, DatabaseSnapshot snapshot) {
+        return snapshot.getCatalog().getRelations().stream()
+                .filter(TableDefinition.class::isInstance)
+                .filter(table -> {
+                    Securable object = session.access.getDatabase().getRelation(snapshot.getCatalog(), table);
+                    return viewer.hasPrivilege(object, Privilege.SELECT)
+                            || session.access.ownsObject(object, table.schemaName());
+                })
+                .map(table -> snapshot.getTable(table.id()));
+    }
+
+    private static Map<String, Object> describeIndex(TableDefinition table, IndexSize size) {
+        return Map.ofEntries(
+                Map.entry("schema_name", table.schemaName()),
+                Map.entry("table_name", table.name()),
+                Map.entry("index_name", size.indexName()),
+                Map.entry("run_count", size.runCount()),
+                Map.entry("entry_count", size.entryCount()),
+                Map.entry("size_bytes", size.sizeBytes()),
+                Map.entry("unindexed_files", size.uncoveredFileCount()));
     }
 
     private static List<Map<String, Object>> listSuppliedRows(String tableName, SessionState session) {

@@ -1,5 +1,7 @@
 package io.wharf.engine.session;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.common.Cancellation;
@@ -60,6 +62,9 @@ final class SessionState implements TransactionManager.Listener {
     private boolean hasTemporarySchema;
 
     private boolean createsTemporarySchema;
+
+    /** By table id, the index layouts that the last commit has added. */
+    private Multimap<Long, Long> unbuiltLayoutIds = ImmutableListMultimap.of();
 
     SessionState(
             NodeServices services,
@@ -224,6 +229,7 @@ final class SessionState implements TransactionManager.Listener {
 
     @Override
     public void commitChanges(Transaction transaction) {
+        Multimap<Long, Long> newLayoutIds = transaction.listNewIndexLayouts();
         if (!policies.hasChanges()) {
             transaction.commitChanges();
         } else if (transaction.hasChanges()) {
@@ -233,6 +239,14 @@ final class SessionState implements TransactionManager.Listener {
         }
         if (!databaseChanges.isEmpty()) {
             commitToSharedCatalog(this::applyDatabaseChanges);
+        }
+        unbuiltLayoutIds = newLayoutIds;
+    }
+
+    @Override
+    public void completeCommit() {
+        if (!unbuiltLayoutIds.isEmpty()) {
+            new IndexBuilder(this).buildNewIndexes(unbuiltLayoutIds);
         }
     }
 

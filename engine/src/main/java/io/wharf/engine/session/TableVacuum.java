@@ -51,6 +51,7 @@ final class TableVacuum {
     private boolean vacuumUnlessDropped(long tableId) {
         try {
             var _ = vacuumTable(tableId);
+            rebuildIndexes(tableId);
             return true;
         } catch (WharfException exception) {
             CancellationPoints.checkCancelled();
@@ -58,6 +59,20 @@ final class TableVacuum {
                 throw exception;
             }
             return false;
+        }
+    }
+
+    /** Runs keep the keys of deleted rows until they are merged. */
+    private void rebuildIndexes(long tableId) {
+        while (true) {
+            try {
+                new IndexBuilder(session).rebuildIndexes(tableId, _ -> true);
+                return;
+            } catch (WharfException exception) {
+                if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw exception;
+                }
+            }
         }
     }
 

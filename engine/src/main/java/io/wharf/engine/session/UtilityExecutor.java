@@ -178,6 +178,10 @@ final class UtilityExecutor {
                 session.namedStatements.deallocateStatement(name);
                 yield name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
             }
+            case Command.Reindex reindex -> {
+                new IndexBuilder(session).rebuildIndexes(reindex);
+                yield "REINDEX";
+            }
             case Command.Housekeeping housekeeping -> {
                 Set<Long> tableIds = new HashSet<>();
                 for (String sql : housekeeping.targetQueries()) {

@@ -1,5 +1,7 @@
 package io.wharf.engine.transaction;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimap;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
@@ -119,6 +121,11 @@ public final class Transaction {
 
     public boolean hasChanges() {
         return workspace != null && workspace.hasChanges();
+    }
+
+    /** See {@link Workspace#listNewIndexLayouts}. */
+    public Multimap<Long, Long> listNewIndexLayouts() {
+        return workspace == null ? ImmutableListMultimap.of() : workspace.listNewIndexLayouts();
     }
 
     /** Returns whether there are changes, all of them made by {@link AccessEdit} statements. */

@@ -35,6 +35,9 @@ public final class TransactionManager {
 
         void finishTransaction(boolean committed);
 
+        /** Runs once a committed transaction has released its snapshot. It throws no {@link WharfException}. */
+        void completeCommit();
+
         /** Returns the action to run on each rollback to the savepoint that is being created. */
         Runnable createRollbackAction();
     }
@@ -113,6 +116,7 @@ public final class TransactionManager {
         } finally {
             finishTransaction(committed);
         }
+        listener.completeCommit();
     }
 
     /** Fails a COMMIT after a refused savepoint. A driver that saves each statement would take the usual silent rollback for success. */

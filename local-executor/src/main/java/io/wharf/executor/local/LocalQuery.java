@@ -15,10 +15,14 @@ import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,16 +52,19 @@ final class LocalQuery implements PhysicalPlan {
 
     @Override
     public @Nullable RowStream tryExecute(ExecutionContext context) {
-        return tryExecute(context, true);
+        return tryExecute(context, true, _ -> {});
     }
 
-    private @Nullable RowStream tryExecute(ExecutionContext context, boolean retriesAfterEviction) {
+    private @Nullable RowStream tryExecute(
+            ExecutionContext context, boolean retriesAfterEviction, Consumer<Execution> observer) {
+        Execution execution = new Execution(context, subqueries);
+        observer.accept(execution);
         long unmapCount = columns.getUnmapCount();
         try {
             return CancellationPoints.runCancellable(
                     context.cancellation()::throwIfCancelled,
-                    () -> Execution.runWithinMemoryBudget(() -> RowStream.of(List.of(
-                            root.execute(new Execution(context, subqueries)).getColumns(outputs)))));
+                    () -> Execution.runWithinMemoryBudget(
+                            () -> RowStream.of(List.of(root.execute(execution).getColumns(outputs)))));
         } catch (FallbackException e) {
             LOGGER.debug("The general executor runs the query: {}", e.getMessage());
         } catch (IllegalStateException | CompletionException e) {
@@ -70,7 +77,7 @@ final class LocalQuery implements PhysicalPlan {
                 var _ = Thread.interrupted();
             }
             if (retriesAfterEviction) {
-                return tryExecute(context, false);
+                return tryExecute(context, false, observer);
             }
             LOGGER.debug("The general executor runs the query, whose columns were evicted", e);
         }
@@ -83,7 +90,18 @@ final class LocalQuery implements PhysicalPlan {
         if (Plans.isVolatile(plan)) {
             return PlanText.describePlan(TITLE + ", if its row budget suffices", plan, _ -> "");
         }
-        return fitsBudget(context) ? PlanText.describePlan(TITLE, plan, _ -> "") : null;
+        List<Execution> executions = new ArrayList<>();
+        return fitsBudget(context, executions::add)
+                ? addIndexNames(PlanText.describePlan(TITLE, plan, _ -> ""), executions.getLast())
+                : null;
+    }
+
+    private static List<String> addIndexNames(List<String> lines, Execution execution) {
+        Set<String> names = execution.getSearchedIndexNames();
+        return names.isEmpty()
+                ? lines
+                : Stream.concat(lines.stream(), Stream.of("Stored indexes: " + String.join(", ", names)))
+                        .toList();
     }
 
     @Override
@@ -91,16 +109,22 @@ final class LocalQuery implements PhysicalPlan {
         OperatorProfiler profiler = new OperatorProfiler();
         Planner planner = plannerFactory.get();
         planner.setProfiler(profiler);
-        RowStream rows = new LocalQuery(plan, () -> planner, columns).tryExecute(context);
+        List<Execution> executions = new ArrayList<>();
+        RowStream rows = new LocalQuery(plan, () -> planner, columns).tryExecute(context, true, executions::add);
         return rows == null
                 ? null
                 : new QueryProfile(
-                        PlanText.describePlan(TITLE, plan, profiler::describeNode), QueryProfile.countRows(rows));
+                        addIndexNames(PlanText.describePlan(TITLE, plan, profiler::describeNode), executions.getLast()),
+                        QueryProfile.countRows(rows));
     }
 
     boolean fitsBudget(ExecutionContext context) {
+        return fitsBudget(context, _ -> {});
+    }
+
+    private boolean fitsBudget(ExecutionContext context, Consumer<Execution> observer) {
         try {
-            return tryExecute(context) != null;
+            return tryExecute(context, true, observer) != null;
         } catch (WharfException e) {
             // The error is the answer, which only the statement's own run may report.
             context.cancellation().throwIfCancelled();

@@ -168,24 +168,12 @@ final class Planner {
     /** Checks that {@link Evaluator} supports {@code expression}, and compiles its subqueries. */
     @CanIgnoreReturnValue
     Expression prepareExpression(Expression expression) {
-        switch (expression) {
-            case Expression.Constant _, Expression.Parameter _, Expression.Column _ -> {
-                return expression;
-            }
-            case Expression.Call call
-            when call.function().implementation() == null ->
-                throw new FallbackException("function " + call.function().name());
-            case Expression.Comparison comparison ->
-                requireComparable(comparison.left().type());
-            case Expression.InList _, Expression.ArrayComparison _, Expression.SubqueryComparison _ -> {
-                Membership membership = Membership.findMembership(expression);
-                if (membership == null || !membership.hasConstantSet()) {
-                    throw new FallbackException("a quantified comparison with a varying set");
-                }
-                membership.operands().forEach(operand -> requireComparable(operand.type()));
-            }
-            default -> {}
+        if (expression instanceof Expression.Constant
+                || expression instanceof Expression.Parameter
+                || expression instanceof Expression.Column) {
+            return expression;
         }
+        requireLocalForm(expression);
         if (hasVolatileSubquery(expression)) {
             throw new FallbackException("a volatile subquery");
         }
@@ -200,6 +188,25 @@ final class Planner {
                                     : subquery));
         }
         return expression;
+    }
+
+    /** Throws {@link FallbackException} unless {@link Evaluator} supports the root of {@code expression}. */
+    static void requireLocalForm(Expression expression) {
+        switch (expression) {
+            case Expression.Call call
+            when call.function().implementation() == null ->
+                throw new FallbackException("function " + call.function().name());
+            case Expression.Comparison comparison ->
+                requireComparable(comparison.left().type());
+            case Expression.InList _, Expression.ArrayComparison _, Expression.SubqueryComparison _ -> {
+                Membership membership = Membership.findMembership(expression);
+                if (membership == null || !membership.hasConstantSet()) {
+                    throw new FallbackException("a quantified comparison with a varying set");
+                }
+                membership.operands().forEach(operand -> requireComparable(operand.type()));
+            }
+            default -> {}
+        }
     }
 
     Subquery compileSubquery(Plan plan) {

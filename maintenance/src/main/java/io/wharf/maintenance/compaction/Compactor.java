@@ -19,6 +19,7 @@ public final class Compactor implements AutoCloseable {
     private final RewritePool flushPool = new RewritePool("flush-", 2);
 
     private final RewritePool compactionPool = new RewritePool("compaction-", 1);
+    private final RewritePool indexPool = new RewritePool("index-", 2);
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
     private final RewriteFailures failures;
@@ -45,6 +46,7 @@ public final class Compactor implements AutoCloseable {
                                         commitService.getEnvironment(),
                                         flushPool,
                                         compactionPool,
+                                        indexPool,
                                         failures))
                         .scheduleWork(latestVersion);
             } catch (WharfException exception) {
@@ -58,5 +60,6 @@ public final class Compactor implements AutoCloseable {
     public void close() {
         flushPool.close();
         compactionPool.close();
+        indexPool.close();
     }
 }

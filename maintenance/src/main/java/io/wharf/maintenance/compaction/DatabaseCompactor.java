@@ -14,6 +14,7 @@ import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
@@ -42,11 +43,12 @@ final class DatabaseCompactor {
     private enum TaskKind {
         SEAL,
         FLUSH,
-        COMPACT
+        COMPACT,
+        INDEX
     }
 
-    /** What a running task excludes others from: one chunk for a flush, and otherwise the table. */
-    private record TaskKey(TaskKind kind, long firstRowId) {}
+    /** What a running task excludes others from: the chunk whose first row has {@code id}, the index layout with it, or else the table. */
+    private record TaskKey(TaskKind kind, long id) {}
 
     /**
      * A rewrite that has chosen its inputs. It does not reference its snapshot, whose unflushed rows would stay in the heap.
@@ -86,6 +88,7 @@ final class DatabaseCompactor {
     private final CompactionPolicy policy;
     private final RewritePool flushPool;
     private final RewritePool compactionPool;
+    private final RewritePool indexPool;
     private final RewriteFailures failures;
     private final Ticker ticker;
     private final long maxTailBytes;
@@ -99,6 +102,7 @@ final class DatabaseCompactor {
             CommitEnvironment environment,
             RewritePool flushPool,
             RewritePool compactionPool,
+            RewritePool indexPool,
             RewriteFailures failures) {
         this.failures = failures;
         this.database = database;
@@ -106,6 +110,7 @@ final class DatabaseCompactor {
                 new CompactionPolicy(environment.tableStorage().getOptions().fileRowCount());
         this.flushPool = flushPool;
         this.compactionPool = compactionPool;
+        this.indexPool = indexPool;
         this.ticker = environment.ticker();
         this.maxTailBytes = environment.options().maxTailBytes();
     }
@@ -139,7 +144,7 @@ final class DatabaseCompactor {
         progress.sealedNanosByRowId.keySet().retainAll(tailIds);
         progress.blockedUntilNanos
                 .keySet()
-                .removeIf(key -> key.kind() == TaskKind.FLUSH && !tailIds.contains(key.firstRowId()));
+                .removeIf(key -> key.kind() == TaskKind.FLUSH && !tailIds.contains(key.id()));
         List<Segment> freeChunks = tail.stream()
                 .filter(chunk -> !isBlocked(createFlushKey(chunk), progress))
                 .toList();
@@ -147,6 +152,7 @@ final class DatabaseCompactor {
         workPending |= freeChunks.size() < tail.size();
         inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
         flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
+        inspectIndexes(new IndexMaintenance(state, tableId), progress);
         Function<TableSnapshot, List<Segment>> chooseCompaction =
                 current -> policy.chooseCompaction(current, progress.settled);
         if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
@@ -159,6 +165,35 @@ final class DatabaseCompactor {
                 progress.settled = null;
             }
             startTask(List.of(COMPACT_KEY), progress, () -> rewriteSegments(compactionPool, tableId, chooseCompaction));
+        }
+    }
+
+    private void inspectIndexes(IndexMaintenance indexes, TableProgress progress) {
+        long tableId = indexes.tableId();
+        for (long layoutId : indexes.listLayoutIds()) {
+            TaskKey key = new TaskKey(TaskKind.INDEX, layoutId);
+            if (isBlocked(key, progress)
+                    || indexes.findNextStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST)
+                            .isPresent()) {
+                startTask(List.of(key), progress, () -> {
+                    advanceIndex(tableId, layoutId);
+                    return false;
+                });
+            }
+        }
+    }
+
+    /** Commits the next step of the index's build or merge in the newest state. */
+    private void advanceIndex(long tableId, long layoutId) {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
+            new IndexMaintenance(snapshot.getState(), tableId)
+                    .findNextStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST)
+                    .ifPresent(step -> commitChanges(indexPool.writeFiles(step)));
+        } catch (WharfException exception) {
+            // A compaction has replaced a source, or the session that created the index has done the same step.
+            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                throw exception;
+            }
         }
     }
 
@@ -237,16 +272,22 @@ final class DatabaseCompactor {
             return;
         }
         keys.forEach(key -> progress.blockedUntilNanos.put(key, Long.MAX_VALUE));
-        (kind == TaskKind.COMPACT ? compactionPool : flushPool).startTask(() -> {
+        RewritePool pool = switch (kind) {
+            case SEAL, FLUSH -> flushPool;
+            case COMPACT -> compactionPool;
+            case INDEX -> indexPool;
+        };
+        boolean backsOff = kind == TaskKind.COMPACT || kind == TaskKind.INDEX;
+        pool.startTask(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
             try {
                 delayNanos = task.getAsBoolean() ? ticker.read() - startNanos : 0;
-                if (kind == TaskKind.COMPACT) {
+                if (backsOff) {
                     progress.fullStorageDelayNanos = RETRY_DELAY.toNanos();
                 }
             } catch (RuntimeException exception) {
-                if (kind == TaskKind.COMPACT && lacksSpace(exception)) {
+                if (backsOff && lacksSpace(exception)) {
                     delayNanos = progress.fullStorageDelayNanos;
                     progress.fullStorageDelayNanos =
                             Math.min(FULL_STORAGE_BACKOFF_FACTOR * delayNanos, MAX_FULL_STORAGE_DELAY.toNanos());

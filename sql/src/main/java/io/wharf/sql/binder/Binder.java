@@ -1,6 +1,7 @@
 package io.wharf.sql.binder;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.StatementSyntax;
@@ -41,6 +42,12 @@ public final class Binder {
                 context.getPastTables().listTables(),
                 Set.copyOf(context.getCascadedRelationIds()),
                 List.copyOf(context.getDefinitionPlans()));
+    }
+
+    /** Returns the tables whose indexes {@code command} names. */
+    public static List<TableDefinition> resolveReindexTargets(Command.Reindex command, BindEnvironment environment) {
+        BindContext context = new BindContext(environment, "", List.of(), SchemaHistory.UNAVAILABLE);
+        return new IndexBinder(context).resolveReindexTargets(command);
     }
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {

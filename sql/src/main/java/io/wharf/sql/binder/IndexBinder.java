@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -76,28 +77,31 @@ final class IndexBinder {
                     SqlState.UNDEFINED_OBJECT, "access method \"" + create.method() + "\" does not exist");
         }
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
-        List<Field> fields = Field.createAll(Field.getColumnNames(table), Field.referenceSymbols(symbols));
-        ExpressionBinder binder = new ExpressionBinder(
-                context, Scope.EMPTY.createChild(Namespace.of(table.name(), fields)), Clause.of("index expressions"));
+        ExpressionBinder binder = createExpressionBinder(context, table, Field.referenceSymbols(symbols));
         Function<Symbol, Integer> getColumnId =
                 symbol -> table.columns().get(symbols.indexOf(symbol)).id();
         List<Expression> expressions = new ArrayList<>();
         List<IndexDefinition.Key> keys = new ArrayList<>();
         for (SchemaSyntax.IndexKey key : create.keys()) {
+            context.getZonedLiterals().startRecording();
             expressions.add(binder.bindTyped(key.value().expression()));
+            String sql = getStoredText(key.value());
             Integer columnId = expressions.getLast() instanceof Expression.Column column
                     ? getColumnId.apply(column.symbol())
                     : null;
             keys.add(new IndexDefinition.Key(
                     columnId == null ? 0 : columnId,
-                    columnId == null ? key.value().sql() : null,
+                    columnId == null ? sql : null,
                     key.operatorClass(),
                     key.descending(),
                     key.nullsFirst()));
         }
         SchemaSyntax.SourceExpression predicate = create.predicate();
+        String predicateSql = null;
         if (predicate != null) {
+            context.getZonedLiterals().startRecording();
             expressions.add(binder.bindCondition(predicate.expression(), "WHERE"));
+            predicateSql = getStoredText(predicate);
         }
         expressions.forEach(IndexBinder::checkExpression);
         List<Integer> includedIds = create.includedNames().stream()
@@ -112,17 +116,30 @@ final class IndexBinder {
                 create.method(),
                 keys,
                 includedIds,
-                predicate == null ? null : predicate.sql(),
+                predicateSql,
                 Stream.concat(readIds, includedIds.stream()).distinct().toList());
     }
 
-    private static void checkExpression(Expression expression) {
+    private String getStoredText(SchemaSyntax.SourceExpression source) {
+        return context.getZonedLiterals().finishRecording(source.sql(), source.sqlOffset());
+    }
+
+    static ExpressionBinder createExpressionBinder(BindContext context, TableDefinition table, List<Expression> row) {
+        return new ExpressionBinder(
+                context,
+                Scope.EMPTY.createChild(Namespace.of(table.name(), context.createFields(table, row))),
+                Clause.of("index expressions"));
+    }
+
+    @CanIgnoreReturnValue
+    static Expression checkExpression(Expression expression) {
         Checks.rejectSubqueries(expression, "index expression");
         if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE
                 || Expressions.anyMatch(expression, IndexBinder::isSettingDependentCast)) {
             throw new WharfException(
                     SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
         }
+        return expression;
     }
 
     /** In PostgreSQL, the text of these types depends on {@code DateStyle} or {@code IntervalStyle}, and a timestamptz on the zone. */
@@ -151,6 +168,32 @@ final class IndexBinder {
                     .ifPresent(table -> editTable(table).dropIndex(name.getLastPart()));
         }
         return createCommand("DROP INDEX");
+    }
+
+    List<TableDefinition> resolveReindexTargets(Command.Reindex command) {
+        QualifiedName name =
+                command.nameParts().isEmpty() ? null : new QualifiedName(command.nameParts(), BindContext.NO_OFFSET);
+        if (name != null && command.target() == Command.Reindex.Target.INDEX) {
+            return findTable(name, false, SqlState.UNDEFINED_TABLE).stream().toList();
+        } else if (name != null && command.target() == Command.Reindex.Target.TABLE) {
+            RelationDefinition relation = context.getRelations().resolveRelation(name);
+            DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+            return catalog.findRelation(relation.id()).map(TableDefinition.class::cast).stream()
+                    .toList();
+        }
+        String schemaName = name != null && command.target() == Command.Reindex.Target.SCHEMA ? name.toString() : null;
+        if (schemaName != null && !catalog.getSchemaNames().contains(schemaName)) {
+            throw new WharfException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schemaName + "\" does not exist");
+        } else if (schemaName == null
+                && name != null
+                && !name.toString().equals(context.getEnvironment().databaseName())) {
+            throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "can only reindex the currently open database");
+        }
+        return catalog.getRelations().stream()
+                .filter(relation -> relation instanceof TableDefinition
+                        && (schemaName == null || relation.schemaName().equals(schemaName)))
+                .map(TableDefinition.class::cast)
+                .toList();
     }
 
     /** Returns the table of the index {@code name}. If there is none, fails with {@code missingState} unless {@code ifExists}. */

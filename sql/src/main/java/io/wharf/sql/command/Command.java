@@ -131,4 +131,14 @@ public sealed interface Command
 
     /** VACUUM or ANALYZE. Background maintenance makes them unnecessary, unless {@code full} asks to erase deleted values. */
     record Housekeeping(String commandTag, boolean full, List<String> targetQueries) implements Utility {}
+
+    /** {@code nameParts} is empty for the current database. */
+    record Reindex(Target target, List<String> nameParts) implements Utility {
+        public enum Target {
+            INDEX,
+            TABLE,
+            SCHEMA,
+            DATABASE
+        }
+    }
 }

@@ -19,8 +19,8 @@ import java.util.function.Function;
  * unsupported feature is error 0A000.
  */
 public final class Parser {
-    private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.splitWords(
-            "call cluster do import listen load lock notify reassign refresh reindex security unlisten");
+    private static final Set<String> UNSUPPORTED_STATEMENTS =
+            Keywords.splitWords("call cluster do import listen load lock notify reassign refresh security unlisten");
     private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
             Set.of("verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory");
     private static final Set<String> FALSE_WORDS = Set.of("false", "off", "0");

@@ -54,6 +54,7 @@ final class SessionParser {
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
             case "checkpoint" -> new Command.Housekeeping("CHECKPOINT", false, List.of());
+            case "reindex" -> parseReindex();
             case "vacuum" -> parseHousekeeping("VACUUM");
             case "analyze", "analyse" -> parseHousekeeping("ANALYZE");
             default -> {
@@ -61,6 +62,31 @@ final class SessionParser {
                 yield null;
             }
         };
+    }
+
+    /** No form of REINDEX blocks a read or a write, so CONCURRENTLY changes nothing. */
+    private Command.Reindex parseReindex() {
+        if (tokens.accept("(")) {
+            do {
+                tokens.rejectFeature("a tablespace", "tablespace");
+                if (!tokens.acceptAny("verbose", "concurrently")) {
+                    throw tokens.createSyntaxError();
+                }
+                tokens.acceptAny("true", "false", "on", "off");
+            } while (tokens.accept(","));
+            tokens.expect(")");
+        }
+        tokens.rejectFeature("REINDEX SYSTEM", "system");
+        for (Command.Reindex.Target target : Command.Reindex.Target.values()) {
+            if (tokens.accept(target.name().toLowerCase(Locale.ROOT))) {
+                tokens.accept("concurrently");
+                boolean omitsName = target == Command.Reindex.Target.DATABASE && tokens.isAtStatementEnd();
+                return new Command.Reindex(
+                        target,
+                        omitsName ? List.of() : tokens.parseQualifiedName().parts());
+            }
+        }
+        throw tokens.createSyntaxError();
     }
 
     /** Each table of the result has a query that binds only if it and its columns exist. */

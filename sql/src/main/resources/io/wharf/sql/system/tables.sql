@@ -107,6 +107,9 @@ CREATE TABLE wharf_table_storage (
     schema_name name, table_name name, live_rows bigint DEFAULT 0, deleted_rows bigint DEFAULT 0,
     file_count bigint DEFAULT 0, file_bytes bigint DEFAULT 0, unflushed_rows bigint DEFAULT 0,
     unflushed_bytes bigint DEFAULT 0);
+CREATE TABLE wharf_index_storage (
+    schema_name name, table_name name, index_name name, run_count bigint, entry_count bigint, size_bytes bigint,
+    unindexed_files bigint);
 
 -- Always empty, because Wharf has no such objects.
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);

@@ -115,6 +115,16 @@ public final class RowIdSet {
         return getSlotRank(slot) + Long.bitCount(lowerBits);
     }
 
+    /** Returns the rank of {@code id}, or -1 if the set does not have it. */
+    public int findRank(long id) {
+        if (id < firstId || id >= endId) {
+            return -1;
+        }
+        int slot = findSlot(id >>> 6);
+        long word = getWordIndex(slot) == id >>> 6 ? getWord(slot) : 0;
+        return (word >>> id & 1) == 0 ? -1 : getSlotRank(slot) + Long.bitCount(word & ((1L << id) - 1));
+    }
+
     /** Returns the id that has {@code rank}. */
     public long getId(int rank) {
         return isRange() ? firstId + rank : selectInSlot(findSlotOfRank(rank), rank);
@@ -148,6 +158,20 @@ public final class RowIdSet {
             builder.addWord(getWordIndex(slot), getWord(slot) & lowerMask & upperMask);
         }
         return builder.build();
+    }
+
+    /** Returns the set with {@code 64 * wordCount} added to each id. */
+    public RowIdSet shiftByWords(long wordCount) {
+        long offset = wordCount * Long.SIZE;
+        return new RowIdSet(
+                firstId + offset,
+                endId + offset,
+                size,
+                Arrays.stream(wordIndexes)
+                        .map(wordIndex -> wordIndex + wordCount)
+                        .toArray(),
+                words,
+                ranks);
     }
 
     public RowIdSet union(RowIdSet other) {

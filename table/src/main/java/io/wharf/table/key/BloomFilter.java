@@ -8,8 +8,8 @@ import java.util.function.IntToLongFunction;
  * The arithmetic of a key index's blocked Bloom filter. A key sets up to four bits in each of the two words of one block,
  * so a probe reads one cache line, and its masks serve every file.
  */
-final class BloomFilter {
-    static final int BLOCK_BYTES = 2 * Long.BYTES;
+public final class BloomFilter {
+    public static final int BLOCK_BYTES = 2 * Long.BYTES;
     static final int KEYS_PER_BLOCK = 8;
     private static final long SECOND_MASK_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -20,7 +20,7 @@ final class BloomFilter {
     }
 
     /** Adds {@code code} to the filter at {@code filterOffset} of {@code buffer}. */
-    static void addCode(ByteBuffer buffer, int filterOffset, int blockCount, long code) {
+    public static void addCode(ByteBuffer buffer, int filterOffset, int blockCount, long code) {
         long hash = computeHash(code);
         int offset = filterOffset + computeBlockIndex(hash, blockCount) * BLOCK_BYTES;
         buffer.putLong(offset, buffer.getLong(offset) | computeFirstMask(hash));

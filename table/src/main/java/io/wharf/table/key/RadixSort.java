@@ -3,7 +3,7 @@ package io.wharf.table.key;
 import java.util.Arrays;
 
 /** A least-significant-digit radix sort of signed longs with an int payload, which skips digits that do not vary. */
-final class RadixSort {
+public final class RadixSort {
     private static final int INSERTION_SORT_LIMIT = 48;
     private static final int LARGE_INPUT_SIZE = 1 << 13;
 
@@ -14,7 +14,7 @@ final class RadixSort {
     }
 
     /** Sorts the range {@code [fromIndex, toIndex)} of both arrays by key. The sort is stable. */
-    static void sortPairs(long[] keys, int[] payloads, int fromIndex, int toIndex) {
+    public static void sortPairs(long[] keys, int[] payloads, int fromIndex, int toIndex) {
         int size = toIndex - fromIndex;
         if (size <= INSERTION_SORT_LIMIT) {
             sortByInsertion(keys, payloads, fromIndex, toIndex);

@@ -12,7 +12,10 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.IndexEdits;
+import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -23,13 +26,16 @@ import java.util.Objects;
 import java.util.Optional;
 
 /** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
-final class ChangeApplier {
+public final class ChangeApplier {
     private ChangeApplier() {}
 
     static DatabaseState applyChanges(DatabaseState original, TransactionChanges changes) {
         DatabaseState state = applySchemaChanges(original, changes);
         for (TableWrite write : changes.getWritesList()) {
             state = state.withTable(applyWrite(state.getStorage(), state.getTableState(write.getTableId()), write));
+        }
+        for (IndexEdit edit : changes.getIndexEditsList()) {
+            state = state.withTable(IndexEdits.applyEdit(state.getTableState(edit.getTableId()), edit));
         }
         for (Rewrite rewrite : changes.getRewritesList()) {
             state = state.withTable(
@@ -70,14 +76,18 @@ final class ChangeApplier {
                         SqlState.DATA_CORRUPTED,
                         "commit deletes a row of table %s that is not live"
                                 .formatted(original.getDefinition().name())));
+        table = write.hasSourceCounters() ? SharedIndexes.addSharedFiles(storage, table, write) : table;
         for (SegmentRecord file : write.getFilesList()) {
-            table = table.appendFile(RowIdSpace.BULK, storage, detachDescriptor(file), TableSegment.decodeMask(file));
+            if (file.getRowIds().isEmpty()) {
+                table = table.appendFile(
+                        RowIdSpace.BULK, storage, detachDescriptor(file), TableSegment.decodeMask(file));
+            }
         }
         return write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
     }
 
     /** The byte fields of a parsed commit share the memory of its whole log entry, which a descriptor must not retain. */
-    private static DataFileDescriptor detachDescriptor(SegmentRecord segment) {
+    public static DataFileDescriptor detachDescriptor(SegmentRecord segment) {
         try {
             return DataFileDescriptor.parseFrom(segment.getFile().toByteArray());
         } catch (InvalidProtocolBufferException exception) {
@@ -95,7 +105,7 @@ final class ChangeApplier {
 
     /** Replaces the inputs with the outputs, in which the rows that were deleted during the rewrite are masked. */
     private static TableState applyRewrite(TableStorage storage, TableState table, Rewrite rewrite) {
-        if (!ChangeValidator.areInputsPresent(table, rewrite)) {
+        if (!ChangeValidator.areInputsPresent(table, rewrite.getInputsList())) {
             return SegmentRealignment.applyRewrite(storage, table, rewrite);
         }
         SegmentTree tree = table.getTree();

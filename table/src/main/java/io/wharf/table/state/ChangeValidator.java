@@ -9,9 +9,11 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.EncodedVector;
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.index.IndexEdits;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -52,8 +54,13 @@ public final class ChangeValidator {
             return new ChangeCheck.Conflict(describeSchemaConflict(exception));
         }
         for (Rewrite rewrite : changes.getRewritesList()) {
-            if (!areInputsPresent(altered.getTableState(rewrite.getTableId()), rewrite)) {
+            if (!areInputsPresent(altered.getTableState(rewrite.getTableId()), rewrite.getInputsList())) {
                 return new ChangeCheck.Conflict("concurrent rewrite of the same segments");
+            }
+        }
+        for (IndexEdit edit : changes.getIndexEditsList()) {
+            if (!IndexEdits.isApplicable(altered.getTableState(edit.getTableId()), edit)) {
+                return new ChangeCheck.Conflict("concurrent change of the same index");
             }
         }
         for (TableWrite write : changes.getWritesList()) {
@@ -100,8 +107,8 @@ public final class ChangeValidator {
         return Optional.empty();
     }
 
-    static boolean areInputsPresent(TableState table, Rewrite rewrite) {
-        for (Rewrite.Input input : rewrite.getInputsList()) {
+    public static boolean areInputsPresent(TableState table, List<Rewrite.Input> inputs) {
+        for (Rewrite.Input input : inputs) {
             TableSegment segment = table.getTree().findSegment(input.getFirstRowId());
             if (segment == null || !SegmentRewriter.describeInput(segment).equals(input)) {
                 return false;

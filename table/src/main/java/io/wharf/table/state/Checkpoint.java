@@ -18,7 +18,9 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.IndexChunks;
 import io.wharf.table.proto.CheckpointChunk;
+import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.StateCheckpoint;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,10 +76,18 @@ public final class Checkpoint {
 
     private static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous, TableChunks.Uploader uploader) {
         Map<ByteString, ObjectReference> objectsByHash = previous == null ? Map.of() : previous.indexChunks();
+        IndexChunks.ChunkStore indexChunkStore = (hash, content) -> Objects.requireNonNullElseGet(
+                objectsByHash.get(hash),
+                () -> uploader.uploadChunk(
+                        state.getUploadScope().createCheckpointKey(),
+                        content.get()
+                                .setFormatVersion(FormatVersions.CHECKPOINT_CHUNK)
+                                .build()
+                                .toByteString()));
         Map<Long, TableChunks> chunksByTableId = new HashMap<>();
         PersistentCatalog catalog = state.getPersistentCatalog();
         StateCheckpoint.Builder root = StateCheckpoint.newBuilder()
-                .setFormatVersion(FormatVersions.CHECKPOINT)
+                .setFormatVersion(FormatVersions.CHECKPOINT_WITHOUT_INDEXES)
                 .setVersion(state.getVersion())
                 .addAllSchemaNames(catalog.getSchemaNames());
         catalog.getAccessLists()
@@ -97,6 +108,10 @@ public final class Checkpoint {
                         objectsByHash);
                 chunksByTableId.put(definition.id(), chunks);
                 relation.setCounters(table.encodeCounters());
+                relation.addAllIndexes(IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
+                if (relation.getIndexesCount() > 0) {
+                    root.setFormatVersion(FormatVersions.CHECKPOINT);
+                }
                 chunks.chunks()
                         .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
             }
@@ -151,9 +166,12 @@ public final class Checkpoint {
     }
 
     public static List<ObjectReference> listChunks(StateCheckpoint root) {
-        return root.getRelationsList().stream()
-                .flatMap(relation -> relation.getChunksList().stream())
-                .toList();
+        List<ObjectReference> chunks = new ArrayList<>();
+        for (StateCheckpoint.Relation relation : root.getRelationsList()) {
+            chunks.addAll(relation.getChunksList());
+            IndexChunks.visitChunks(relation.getIndexesList(), (_, chunk) -> chunks.add(chunk));
+        }
+        return chunks;
     }
 
     public StateCheckpoint getRoot() {
@@ -163,6 +181,7 @@ public final class Checkpoint {
     private Map<ByteString, ObjectReference> indexChunks() {
         Map<ByteString, ObjectReference> objectsByHash = new HashMap<>();
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
+            IndexChunks.visitChunks(relation.getIndexesList(), objectsByHash::put);
             for (int index = 0; index < relation.getChunkHashesCount(); index++) {
                 objectsByHash.put(relation.getChunkHashes(index), relation.getChunks(index));
             }
@@ -186,8 +205,27 @@ public final class Checkpoint {
                                 .runTask(
                                         TableChunks.COPY_COUNT * object.getSizeBytes(),
                                         () -> downloadChunk(storage, table, object, budget, chargedPages)));
-        return table.withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
-                table, chunks.stream().flatMap(List::stream).toList())));
+        List<IndexRecord> indexes = relation.getIndexesList().stream()
+                .map(index -> IndexChunks.readIndex(
+                        index,
+                        objects -> storage.getTransferWorkers()
+                                .mapInParallel(objects, object -> readChunk(storage, object))))
+                .toList();
+        return table.withIndexes(table.getIndexes().addContent(indexes, 0))
+                .withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
+                        table, chunks.stream().flatMap(List::stream).toList())));
+    }
+
+    private static CheckpointChunk readChunk(TableStorage storage, ObjectReference object) {
+        CheckpointChunk chunk;
+        try {
+            chunk = CheckpointChunk.parseFrom(storage.getTransfers().downloadBytes(object));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED, "checkpoint chunk " + object.getKey() + " cannot be parsed", exception);
+        }
+        FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
+        return chunk;
     }
 
     private static List<TableSegment> downloadChunk(
@@ -197,14 +235,7 @@ public final class Checkpoint {
             LoadBudget budget,
             Set<SharedPages> chargedPages) {
         budget.addBytes(0);
-        CheckpointChunk chunk;
-        try {
-            chunk = CheckpointChunk.parseFrom(storage.getTransfers().downloadBytes(object));
-        } catch (InvalidProtocolBufferException exception) {
-            throw new WharfException(
-                    SqlState.DATA_CORRUPTED, "checkpoint chunk " + object.getKey() + " cannot be parsed", exception);
-        }
-        FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
+        CheckpointChunk chunk = readChunk(storage, object);
         return chunk.getSegmentsList().stream()
                 .map(stored -> chargeSegment(storage, decodeSegment(storage, table, stored), budget, chargedPages))
                 .toList();

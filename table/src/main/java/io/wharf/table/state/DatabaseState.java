@@ -13,6 +13,7 @@ import io.wharf.table.TableStorage;
 import io.wharf.table.cache.NewFiles;
 import io.wharf.table.cache.PrefetchSelection;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -165,19 +166,21 @@ public final class DatabaseState implements DatabaseSnapshot {
         return retentions;
     }
 
-    /** Returns the data files and key indexes that this state refers to. */
+    /** Returns the data files, key indexes and index parts that this state refers to. */
     public List<ObjectReference> listObjects() {
         return listObjectsChangedFrom(createEmpty(getStorage(), scope.databasePrefix()));
     }
 
     /**
-     * Returns the objects of the segments that {@code other} does not have, in time that depends on their number. A
+     * Returns the objects of the segments and runs that {@code other} does not have, in time that depends on their number. A
      * segment whose deletion mask differs counts as another segment.
      */
     public List<ObjectReference> listObjectsChangedFrom(DatabaseState other) {
         List<ObjectReference> objects = new ArrayList<>();
         tables.forEach((tableId, table) -> {
             TableState otherTable = other.tables.get(tableId);
+            objects.addAll(table.getIndexes()
+                    .listObjectsChangedFrom(otherTable == null ? TableIndexes.NONE : otherTable.getIndexes()));
             for (TableSegment segment :
                     table.getTree().subtractTree(otherTable == null ? SegmentTree.EMPTY : otherTable.getTree())) {
                 if (segment.getRows() instanceof StoredFile file) {
@@ -280,7 +283,7 @@ public final class DatabaseState implements DatabaseSnapshot {
             case SchemaChange.AlterRelation(TableDefinition definition) ->
                 withTable(getTableState(definition.id()).alterDefinition(definition));
             case SchemaChange.TruncateTable(long tableId) ->
-                withTable(getTableState(tableId).withTree(SegmentTree.EMPTY).countChange());
+                withTable(getTableState(tableId).removeAllRows().countChange());
             case SchemaChange.DropRelation(long relationId) ->
                 new DatabaseState(
                         scope,

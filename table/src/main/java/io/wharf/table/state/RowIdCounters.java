@@ -7,7 +7,7 @@ public record RowIdCounters(long nextInlineId, long nextUpdatedId, long nextBulk
     static final RowIdCounters INITIAL = new RowIdCounters(
             RowIdSpace.INLINE.firstId, RowIdSpace.UPDATED.firstId, RowIdSpace.BULK.firstId, RowIdSpace.STAGED.firstId);
 
-    long getNextId(RowIdSpace space) {
+    public long getNextId(RowIdSpace space) {
         return switch (space) {
             case INLINE -> nextInlineId;
             case UPDATED -> nextUpdatedId;

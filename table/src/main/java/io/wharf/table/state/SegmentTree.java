@@ -2,6 +2,7 @@ package io.wharf.table.state;
 
 import io.wharf.table.Segment;
 import io.wharf.table.StatisticsSource;
+import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.SegmentKeySearch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
@@ -104,7 +105,7 @@ public final class SegmentTree {
 
     /** Returns the last segment whose first row id is at most {@code rowId}. */
     @Nullable
-    TableSegment findFloor(long rowId) {
+    public TableSegment findFloor(long rowId) {
         TableSegment floor = null;
         for (Node node = root; node != null; node = node.firstRowId <= rowId ? node.right : node.left) {
             floor = node.firstRowId <= rowId ? node.segment : floor;
@@ -112,9 +113,18 @@ public final class SegmentTree {
         return floor;
     }
 
+    /** Returns the address of the live row with {@code rowId}, or {@link TableSnapshot#ABSENT}. */
+    public long findLiveAddress(long rowId) {
+        TableSegment segment = findFloor(rowId);
+        int position = segment == null ? -1 : segment.getRows().getRowIds().findRank(rowId);
+        return segment == null || position < 0 || segment.getMask().isDeleted(position)
+                ? TableSnapshot.ABSENT
+                : segment.getFirstRowId() + position;
+    }
+
     /** Returns the first segment whose end row id is above {@code rowId}. */
     @Nullable
-    TableSegment findFirstEndingAfter(long rowId) {
+    public TableSegment findFirstEndingAfter(long rowId) {
         TableSegment first = null;
         Node node = root;
         while (node != null) {

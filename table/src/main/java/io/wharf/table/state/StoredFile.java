@@ -16,6 +16,7 @@ import io.wharf.table.cache.LocalObjectCache;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.RemoteKeyIndex;
+import io.wharf.table.index.TableIndexes;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
@@ -97,6 +98,9 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     public static void addObjects(DataFileDescriptor descriptor, List<ObjectReference> objects) {
         objects.add(descriptor.getObject());
+        if (descriptor.getIndexesCount() > 0) {
+            objects.addAll(TableIndexes.listObjects(descriptor.getIndexesList()));
+        }
         if (descriptor.hasKeyIndex()) {
             objects.add(descriptor.getKeyIndex().getObject());
         }

@@ -25,7 +25,7 @@ public final class TableSegment {
     private final long firstRowId;
     private final FilterMembership filterMembership;
 
-    TableSegment(SegmentRows rows, PagedMask mask) {
+    public TableSegment(SegmentRows rows, PagedMask mask) {
         this(rows, mask, new FilterMembership());
     }
 
@@ -38,7 +38,7 @@ public final class TableSegment {
     }
 
     /** Returns the deletion mask that {@code segment} stores. */
-    static PagedMask decodeMask(SegmentRecord segment) {
+    public static PagedMask decodeMask(SegmentRecord segment) {
         return PagedMask.createFromPositions(RowIdSet.decodeSet(segment.getDeletedPositions()));
     }
 

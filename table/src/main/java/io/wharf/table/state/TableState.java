@@ -14,6 +14,7 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.TableIndexes;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.proto.DataFileDescriptor;
@@ -32,6 +33,7 @@ public final class TableState implements TableSnapshot {
     private final Schema schema;
     private final SegmentTree segments;
     private final RowIdCounters counters;
+    private final TableIndexes indexes;
 
     /** Grows with every commit that may change what a query reads; a rewrite leaves it as it is. */
     private final long changeCount;
@@ -42,18 +44,25 @@ public final class TableState implements TableSnapshot {
         }
     }
 
-    private TableState(Schema schema, SegmentTree segments, RowIdCounters counters, long changeCount) {
+    private TableState(
+            Schema schema, SegmentTree segments, RowIdCounters counters, long changeCount, TableIndexes indexes) {
         this.schema = schema;
+        this.indexes = indexes;
         this.segments = segments;
         this.counters = counters;
         this.changeCount = changeCount;
     }
 
     public static TableState createEmpty(TableDefinition definition) {
-        return new TableState(new Schema(definition), SegmentTree.EMPTY, RowIdCounters.INITIAL, 0);
+        return new TableState(
+                new Schema(definition),
+                SegmentTree.EMPTY,
+                RowIdCounters.INITIAL,
+                0,
+                TableIndexes.NONE.adaptToDefinition(definition));
     }
 
-    static RowIdCounters decodeCounters(TableCounters stored) {
+    public static RowIdCounters decodeCounters(TableCounters stored) {
         return new RowIdCounters(
                 stored.getNextInlineRowId(),
                 RowIdSpace.UPDATED.firstId + stored.getUpdatedRowCount(),
@@ -208,11 +217,24 @@ public final class TableState implements TableSnapshot {
     }
 
     public TableState withTree(SegmentTree newSegments) {
-        return new TableState(schema, newSegments, counters, changeCount);
+        return new TableState(schema, newSegments, counters, changeCount, indexes);
+    }
+
+    public TableIndexes getIndexes() {
+        return indexes;
+    }
+
+    public TableState withIndexes(TableIndexes newIndexes) {
+        return new TableState(schema, segments, counters, changeCount, newIndexes);
+    }
+
+    /** Returns this table without rows. Its counters continue. */
+    public TableState removeAllRows() {
+        return new TableState(schema, SegmentTree.EMPTY, counters, changeCount, indexes.clearContent());
     }
 
     public TableState withCounters(RowIdCounters newCounters, long newChangeCount) {
-        return new TableState(schema, segments, newCounters, newChangeCount);
+        return new TableState(schema, segments, newCounters, newChangeCount, indexes);
     }
 
     public TableState countChange() {
@@ -241,15 +263,26 @@ public final class TableState implements TableSnapshot {
                                 rows),
                         PagedMask.EMPTY);
         return new TableState(
-                schema, segments.putSegment(appended), counters.advanceCounter(space, rows.rowCount()), changeCount);
+                schema,
+                segments.putSegment(appended),
+                counters.advanceCounter(space, rows.rowCount()),
+                changeCount,
+                indexes);
     }
 
-    /** Appends a file, whose rows get the next ids of {@code space}. */
+    /** Appends a file, whose rows get the next ids of {@code space}. A commit moves its runs to the indexes. */
     public TableState appendFile(RowIdSpace space, TableStorage storage, DataFileDescriptor file, PagedMask mask) {
         RowIdSet rowIds = RowIdSet.createRange(counters.getNextId(space), file.getRowCount());
-        TableSegment appended = new TableSegment(new StoredFile(storage, file, rowIds, schema.keyColumns), mask);
+        boolean movesRuns = space != RowIdSpace.STAGED && file.getIndexesCount() > 0;
+        DataFileDescriptor descriptor =
+                movesRuns ? file.toBuilder().clearIndexes().build() : file;
+        TableSegment appended = new TableSegment(new StoredFile(storage, descriptor, rowIds, schema.keyColumns), mask);
         return new TableState(
-                schema, segments.putSegment(appended), counters.advanceCounter(space, file.getRowCount()), changeCount);
+                schema,
+                segments.putSegment(appended),
+                counters.advanceCounter(space, file.getRowCount()),
+                changeCount,
+                movesRuns ? indexes.addContent(file.getIndexesList(), rowIds.getFirstId()) : indexes);
     }
 
     /** Deletes the rows with {@code ids}, or returns empty if one of them is not live. */
@@ -322,7 +355,7 @@ public final class TableState implements TableSnapshot {
             reindexed.replaceAll(segment -> segment.withRows(segment.getRows().withKeyColumns(altered.keyColumns)));
             tree = tree.replaceSegments(reindexed);
         }
-        return new TableState(altered, tree, counters, changeCount + 1);
+        return new TableState(altered, tree, counters, changeCount + 1, indexes.adaptToDefinition(definition));
     }
 
     private void checkTypesWiden(TableDefinition altered) {

@@ -43,7 +43,8 @@ public final class TableSubsets {
         TableState table = source.getTableState(tableId);
         return ((DatabaseState) snapshot)
                 .withTable(TableState.createEmpty(table.getDefinition().withId(scanId))
-                        .withTree(table.getTree()));
+                        .withTree(table.getTree())
+                        .withIndexes(table.getIndexes()));
     }
 
     /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */

@@ -7,6 +7,10 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.IndexBuild;
+import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.index.TableIndexes;
+import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -54,19 +58,17 @@ public final class Changes {
                 .stream()
                 .map(inputs -> SegmentRewriter.prepareRewrite(state, tableId, inputs))
                 .toList();
-        TransactionChanges.Builder changes = createBuilder();
-        changes.addPreconditionsBuilder()
-                .setRelationId(tableId)
-                .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
+        TransactionChanges.Builder changes = startMaintenance(state, tableId);
+        List<IndexBuild> indexBuilds = new IndexMaintenance(state, tableId).prepareFlush(segments);
         TableStorage storage = state.getUploadScope().storage();
         return () -> {
             RewriteUploads uploads = new RewriteUploads(storage);
             try {
-                return changes.clone()
-                        .addAllRewrites(rewrites.stream()
-                                .map(rewrite -> rewrite.apply(uploads))
-                                .toList())
-                        .build();
+                TransactionChanges.Builder commit = changes.clone();
+                rewrites.forEach(rewrite -> commit.addRewrites(rewrite.apply(uploads)));
+                indexBuilds.forEach(
+                        build -> build.tryWriteRuns(uploads::recordUpload).ifPresent(commit::addIndexEdits));
+                return finishCommit(commit);
             } catch (WharfException failure) {
                 // No commit can refer to these uploads, since their keys have not left this task.
                 if (failure.getSqlState() == SqlState.DISK_FULL) {
@@ -109,6 +111,12 @@ public final class Changes {
                 }
             }
             objects.addAll(write.getDeleteFilesList());
+            if (includesShared) {
+                objects.addAll(TableIndexes.listObjects(write.getSourceIndexesList()));
+            }
+        }
+        for (IndexEdit edit : changes.getIndexEditsList()) {
+            objects.addAll(TableIndexes.listObjects(List.of(edit.getAdditions())));
         }
         for (Rewrite rewrite : changes.getRewritesList()) {
             rewrite.getOutputsList().forEach(file -> StoredFile.addObjects(file.getFile(), objects));
@@ -158,6 +166,26 @@ public final class Changes {
     }
 
     public static TransactionChanges.Builder createBuilder() {
-        return TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
+        return TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES_WITHOUT_INDEXES);
+    }
+
+    /** Starts a commit that conflicts if the table is altered, truncated or dropped after {@code state}. */
+    public static TransactionChanges.Builder startMaintenance(DatabaseState state, long tableId) {
+        TransactionChanges.Builder changes = createBuilder();
+        changes.addPreconditionsBuilder()
+                .setRelationId(tableId)
+                .setDefinitionVersion(state.getPersistentCatalog().getDefinitionVersion(tableId));
+        return changes;
+    }
+
+    /** Builds {@code changes} with the lowest format version that has all of their parts. */
+    public static TransactionChanges finishCommit(TransactionChanges.Builder changes) {
+        boolean hasIndexes = changes.getIndexEditsCount() > 0;
+        for (TableWrite write : changes.getWritesList()) {
+            hasIndexes |= write.hasSourceCounters()
+                    || write.getFilesList().stream()
+                            .anyMatch(file -> file.getFile().getIndexesCount() > 0);
+        }
+        return (hasIndexes ? changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES) : changes).build();
     }
 }

@@ -12,6 +12,8 @@ import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.TableStorage;
 import io.wharf.table.cache.ParquetFileCache;
+import io.wharf.table.index.IndexLayout;
+import io.wharf.table.index.RunBuilder;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyRange;
@@ -135,6 +137,13 @@ final class DataFileWriter implements AutoCloseable {
         CompletableFuture<DataFileDescriptor.Builder> encoding = submitStep(() -> new ParquetWriter(
                         ParquetFileCache.listColumnNames(table.columns()), table.getColumnTypes(), batches))
                 .thenCompose(writer -> writeFile(writer, batches));
+        for (IndexLayout layout : IndexLayout.listLayouts(table)) {
+            if (layout.isWritable(storage)) {
+                encoding = encoding.thenCombine(
+                        submitStep(() -> RunBuilder.indexFile(scope, table, layout, batches, uploadedKeyListener)),
+                        (descriptor, runs) -> descriptor.addIndexes(runs));
+            }
+        }
         files.add(encoding.thenCombine(
                         indexing,
                         (descriptor, keyIndex) ->

@@ -6,6 +6,7 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.state.StoredFile;
@@ -25,6 +26,7 @@ import org.pcollections.PStack;
  *
  * @param replacesRows whether the transaction created or truncated the table, so that no committed row matters
  * @param sourceVersions for the object key of each staged file that is shared with another table, that table's version
+ * @param sharedIndexes present if the table shares the runs of those files too
  * @param movedChunk the last chunk that was replaced by a copy of its live rows
  * @param replacedChunkKeys the {@link TransientKeys} of the chunks that are no longer in the view
  */
@@ -32,25 +34,28 @@ record StagedTable(
         StagedDeletes deletes,
         boolean replacesRows,
         Map<String, Long> sourceVersions,
+        @Nullable SharedIndexes sharedIndexes,
         @Nullable TableSegment movedChunk,
         PStack<RowBatch> replacedChunkKeys) {
     static final StagedTable UNCHANGED =
-            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, ConsPStack.empty());
-    static final StagedTable REPLACED = new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, ConsPStack.empty());
+            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, null, ConsPStack.empty());
+    static final StagedTable REPLACED =
+            new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, null, ConsPStack.empty());
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
-        return new StagedTable(newDeletes, replacesRows, sourceVersions, movedChunk, replacedChunkKeys);
+        return new StagedTable(newDeletes, replacesRows, sourceVersions, sharedIndexes, movedChunk, replacedChunkKeys);
     }
 
     StagedTable withMovedChunk(TableSegment chunk) {
-        return new StagedTable(deletes, replacesRows, sourceVersions, chunk, replacedChunkKeys);
+        return new StagedTable(deletes, replacesRows, sourceVersions, sharedIndexes, chunk, replacedChunkKeys);
     }
 
     StagedTable addReplacedChunkKeys(List<RowBatch> batches) {
         Set<RowBatch> distinctBatches = Sets.newIdentityHashSet();
         distinctBatches.addAll(replacedChunkKeys);
         distinctBatches.addAll(batches);
-        return new StagedTable(deletes, replacesRows, sourceVersions, movedChunk, ConsPStack.from(distinctBatches));
+        return new StagedTable(
+                deletes, replacesRows, sourceVersions, sharedIndexes, movedChunk, ConsPStack.from(distinctBatches));
     }
 
     /** Returns whether the staged rows of {@code view} and the rows of {@code committed} are under one primary key. */
@@ -106,6 +111,9 @@ record StagedTable(
                         segment.loadLiveRows(view.getDefinition().columns(), 0),
                         write);
             }
+        }
+        if (sharedIndexes != null) {
+            sharedIndexes.encodeInto(write);
         }
         boolean hasEffect = write.getAddsConstraints()
                 || write.getHasUnlistedAbsentKeys()

@@ -70,6 +70,7 @@ final class TableRebase {
         }
 
         TableState merged = view.withTree(tree)
+                .withIndexes(view.getIndexes().copyContent(newer.getIndexes()))
                 .withCounters(
                         newer.getCounters()
                                 .withNextId(

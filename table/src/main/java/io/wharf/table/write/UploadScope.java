@@ -11,7 +11,7 @@ import java.util.UUID;
  * them while that version is pinned.
  */
 public record UploadScope(TableStorage storage, String databasePrefix, long version) {
-    String createDataKey(String extension) {
+    public String createDataKey(String extension) {
         return createKey("data", extension);
     }
 

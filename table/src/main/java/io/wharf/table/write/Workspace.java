@@ -1,5 +1,7 @@
 package io.wharf.table.write;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -14,6 +16,7 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -174,7 +177,13 @@ public final class Workspace {
                 sourceVersions.put(file.getObjectKey(), source.base.getVersion());
             }
         }
-        StagedTable staged = new StagedTable(StagedDeletes.EMPTY, true, sourceVersions, null, ConsPStack.empty());
+        StagedTable staged = new StagedTable(
+                StagedDeletes.EMPTY,
+                true,
+                sourceVersions,
+                SharedIndexes.tryShareIndexes(source.view.getTableState(sourceId)),
+                null,
+                ConsPStack.empty());
         Workspace sharing = new Workspace(
                 scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
@@ -228,6 +237,23 @@ public final class Workspace {
         return relationIds;
     }
 
+    /** Returns, by table id, the ids of the index layouts that the changes add to altered tables. */
+    public Multimap<Long, Long> listNewIndexLayouts() {
+        ImmutableSetMultimap.Builder<Long, Long> layoutIds = ImmutableSetMultimap.builder();
+        for (SchemaChange change : schemaChanges) {
+            if (change instanceof SchemaChange.AlterRelation(TableDefinition table)
+                    && view.findTableState(table.id()) != null) {
+                TableState committed = base.findTableState(table.id());
+                view.getTableState(table.id()).getIndexes().indexes().stream()
+                        .map(index -> index.layout().getId())
+                        .filter(layoutId ->
+                                committed == null || committed.getIndexes().findIndex(layoutId) == null)
+                        .forEach(layoutId -> layoutIds.put(table.id(), layoutId));
+            }
+        }
+        return layoutIds.build();
+    }
+
     public TableWriter openWriter(long tableId, TableWriter.RepeatedKeyPolicy policy) {
         return new TableWriter(this, view.getTableState(tableId), policy);
     }
@@ -239,7 +265,7 @@ public final class Workspace {
         stagedTables.forEach(
                 (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
                         .ifPresent(changes::addWrites));
-        return changes.build();
+        return Changes.finishCommit(changes);
     }
 
     /**

@@ -4,10 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
-import io.wharf.executor.vector.Vectors;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -182,11 +179,7 @@ final class ColdLookups {
         vectors.addAll(cache.getFiles()
                 .readRows(file.getFile(), missingColumns, positions)
                 .columns());
-        // The cached file may be the announced instance, whose row ids are not those of the segment.
-        return new TableCache.SegmentRows(
-                SegmentReader.wrapGatheredRows(new GatheredRows(
-                        rows.reader().getRowAddress(0), positions, columns, new RowBatch(vectors, positions.length))),
-                IntArrayList.wrap(Vectors.createIndexes(positions.length)));
+        return rows.replaceWithValues(columns, vectors);
     }
 
     /** Returns whether the CPU time of the file's own reads has reached that of its load. Only then may the load evict other columns. */

@@ -6,8 +6,12 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.vector.Vectors;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.RowIdSpace;
@@ -15,6 +19,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.cache.NewestFiles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -23,7 +28,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to the cached structures of one table. It decides when cold files are loaded. Thread-safe. */
@@ -33,8 +40,22 @@ public final class TableCache {
     /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
     private static final int MAX_VISITED_FILE_COUNT = 10_000;
 
+    /** A search of a stored index, with the reads of its rows, takes about as much CPU time as the load of this many bytes. */
+    private static final long STORED_INDEX_SEARCH_COST = 1 << 20;
+
     /** Some live rows of one segment. */
-    public record SegmentRows(SegmentReader reader, IntArrayList positions) {}
+    public record SegmentRows(SegmentReader reader, IntArrayList positions) {
+        /** Returns the same rows as a segment of their own, which has only {@code columns}, with {@code values}. */
+        public SegmentRows replaceWithValues(List<ColumnDefinition> columns, List<ColumnVector> values) {
+            return new SegmentRows(
+                    SegmentReader.wrapGatheredRows(new GatheredRows(
+                            reader.getRowAddress(0),
+                            positions.toIntArray(),
+                            columns,
+                            new RowBatch(values, positions.size()))),
+                    IntArrayList.wrap(Vectors.createIndexes(positions.size())));
+        }
+    }
 
     private final ColumnCache cache;
     private final ColdLookups coldLookups;
@@ -42,6 +63,12 @@ public final class TableCache {
     private final Map<String, FileStructures> files = new ConcurrentHashMap<>();
     private final Cache<List<ColumnUse>, ScanLoadPolicy> loadPolicies = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_REQUEST_COUNT)
+            .executor(Runnable::run)
+            .build();
+
+    private final Cache<List<ColumnUse>, AtomicLong> storedIndexSearchCounts = Caffeine.newBuilder()
+            .maximumSize(MAX_TRACKED_REQUEST_COUNT)
+            .expireAfterWrite(Duration.ofMinutes(1))
             .executor(Runnable::run)
             .build();
 
@@ -66,6 +93,50 @@ public final class TableCache {
                     case DataFile file -> getStructures(file);
                     case MemoryRows rows -> cache.getStructures(rows);
                 });
+    }
+
+    /** Returns whether all of {@code readers} have {@code uses}. */
+    public boolean isLoaded(List<SegmentReader> readers, List<ColumnUse> uses) {
+        ColumnDemand demand = usage.createDemand(uses, true);
+        for (SegmentReader reader : readers) {
+            if (reader.getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Counts a search that replaced a scan of {@code readers}. Their structures load in the background once a minute's searches have cost as much, if that evicts nothing. */
+    public void recordStoredIndexSearch(List<SegmentReader> readers, List<ColumnUse> uses) {
+        long searchCount =
+                storedIndexSearchCounts.get(uses, _ -> new AtomicLong()).incrementAndGet();
+        // The decision takes time in the number of files.
+        if (Long.bitCount(searchCount) > 1) {
+            return;
+        }
+        List<FileStructures> dataFiles = readers.stream()
+                .flatMap(reader ->
+                        reader.getStructures() instanceof FileStructures file ? Stream.of(file) : Stream.empty())
+                .toList();
+        long missingBytes = dataFiles.stream()
+                .mapToLong(file -> file.estimateMissingBytes(uses))
+                .sum();
+        if (searchCount * STORED_INDEX_SEARCH_COST
+                        >= dataFiles.stream()
+                                .mapToLong(file -> file.estimateMissingCost(uses))
+                                .sum()
+                && dataFiles.stream().allMatch(file -> cache.hasFreeCapacity(file, missingBytes))) {
+            storedIndexSearchCounts.invalidate(uses);
+            startBackgroundLoad(dataFiles, uses);
+        }
+    }
+
+    private void startBackgroundLoad(List<FileStructures> coldFiles, List<ColumnUse> uses) {
+        usage.recordScan(uses, ColumnCache.getClockSeconds());
+        startWarming(
+                Lists.transform(coldFiles, FileStructures::getFile),
+                usage.createDemand(uses, true),
+                cache.getPools().getBackgroundLoaders());
     }
 
     /** Loads what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
@@ -234,11 +305,7 @@ public final class TableCache {
                 .decideLoad(
                         new ScanLoadPolicy.Scan(structureBytes, loadCost, downloadBytes, indexed), System.nanoTime());
         if (decision == ScanLoadPolicy.Decision.START_LOAD) {
-            usage.recordScan(uses, ColumnCache.getClockSeconds());
-            startWarming(
-                    Lists.transform(coldFiles, FileStructures::getFile),
-                    usage.createDemand(uses, true),
-                    cache.getPools().getBackgroundLoaders());
+            startBackgroundLoad(coldFiles, uses);
         }
         if (decision != ScanLoadPolicy.Decision.AWAIT_LOAD) {
             throw new FallbackException("the columns are not cached");

@@ -99,6 +99,17 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
         return Step.applySteps(steps, tableRows, execution);
     }
 
+    /** Returns the definition of {@code expression} if it is a column that a step computes. */
+    Expression inlineProjections(Expression expression) {
+        Expression inlined = expression;
+        for (Step step : steps.reversed()) {
+            if (step instanceof Step.Project project && inlined instanceof Expression.Column(Symbol symbol)) {
+                inlined = Objects.requireNonNullElse(project.findExpression(symbol), inlined);
+            }
+        }
+        return inlined;
+    }
+
     /** Returns the column of the scanned table that an expression over the pipeline's output is, or null. */
     public @Nullable ColumnDefinition findColumn(Expression expression) {
         Expression source = LosslessCasts.stripCasts(expression);

@@ -12,7 +12,9 @@ import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.BoundScan;
+import io.wharf.executor.local.scan.FirstRowConsumer;
 import io.wharf.executor.local.scan.IndexProbe;
+import io.wharf.executor.local.scan.SortField;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.scan.TableRows;
 import io.wharf.executor.local.scan.ZoneScan;
@@ -68,15 +70,15 @@ final class TopRowSearch {
         this.bytesColumn = column != null && column.type().getVectorKind() == VectorKind.BYTES ? column : null;
     }
 
-    /** Returns a scan that includes the rows of the result. */
-    private BoundScan bindScan(Execution execution) {
+    /** Returns a scan that includes the rows of the result, except those that it passes to {@code indexed}. */
+    private BoundScan bindScan(IndexedRows indexed, Execution execution) {
         TableAccess access = pipeline.access();
         if (bytesColumn == null) {
-            return access.bindScan(execution, null);
+            return access.bindScan(execution, null, indexed);
         }
         if (access.hasEqualityCondition() || !access.bindRanges(execution).isEmpty()) {
-            BoundScan scan = access.bindScan(execution, null);
-            if (ZoneScan.countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) {
+            BoundScan scan = access.bindScan(execution, null, indexed);
+            if (indexed.isUsed || ZoneScan.countCandidates(scan.listZones()) <= MAX_SORTED_ROW_COUNT) {
                 return scan;
             }
         }
@@ -86,7 +88,11 @@ final class TopRowSearch {
             BoundScan scan = access.bindScan(
                     execution,
                     new IndexProbe.Range(
-                            bytesColumn, ByteRange.ALL, new IndexProbe.Range.Sample(sampleSize, key.descending())));
+                            bytesColumn, ByteRange.ALL, new IndexProbe.Range.Sample(sampleSize, key.descending())),
+                    indexed);
+            if (indexed.isUsed) {
+                return scan;
+            }
             execution.extendBudget(previousCount == 0 ? scan.getGeneralCost() : 0);
             List<ZoneScan> zones = scan.listZones();
             if (ZoneScan.countCandidates(zones) == previousCount) {
@@ -95,20 +101,70 @@ final class TopRowSearch {
             previousCount = ZoneScan.countCandidates(zones);
             Result sample = addZones(createEmptyResult(), zones, execution);
             if (sample.full()) {
-                Rows sorted = RowOrder.sortRows(pipeline.applySteps(sample.rows(), execution), keys, limit);
-                Object last = sorted.getColumn(key.symbol()).getValue(limit - 1);
-                return access.bindScan(
-                        execution,
-                        last == null
-                                ? null
-                                : new IndexProbe.Range(
-                                        bytesColumn,
-                                        ByteRange.createForBound(
-                                                BytesVector.unboxValue(last), key.descending(), key.nullsFirst()),
-                                        null));
+                return access.bindScan(execution, findBytesBound(sample, execution));
             }
         }
         return access.bindScan(execution, null);
+    }
+
+    /** Returns the range of the values of {@link #bytesColumn} that can improve {@code result}, or null if any can. */
+    private @Nullable IndexProbe findBytesBound(Result result, Execution execution) {
+        if (bytesColumn == null || !result.full()) {
+            return null;
+        }
+        SortKey key = keys.getFirst();
+        Rows sorted = RowOrder.sortRows(pipeline.applySteps(result.rows(), execution), keys, limit);
+        Object last = sorted.getColumn(key.symbol()).getValue(limit - 1);
+        return last == null
+                ? null
+                : new IndexProbe.Range(
+                        bytesColumn,
+                        ByteRange.createForBound(BytesVector.unboxValue(last), key.descending(), key.nullsFirst()),
+                        null);
+    }
+
+    /** The first rows among those that a stored index has yielded. */
+    private final class IndexedRows implements FirstRowConsumer {
+        private final Execution execution;
+        private Result result = createEmptyResult();
+        private boolean isUsed;
+
+        IndexedRows(Execution execution) {
+            this.execution = execution;
+        }
+
+        @Override
+        public List<SortField> getOrder() {
+            return keys.stream()
+                    .map(key -> new SortField(
+                            pipeline.inlineProjections(new Expression.Column(key.symbol())),
+                            key.descending(),
+                            key.nullsFirst()))
+                    .toList();
+        }
+
+        @Override
+        public int getLimit() {
+            return limit;
+        }
+
+        @Override
+        public boolean addZones(List<ZoneScan> zones) {
+            isUsed = true;
+            result = TopRowSearch.this.addZones(result, zones, execution);
+            return result.full();
+        }
+
+        @Override
+        public @Nullable IndexProbe findBound() {
+            return findBytesBound(result, execution);
+        }
+
+        @Override
+        public void discardRows() {
+            isUsed = false;
+            result = createEmptyResult();
+        }
     }
 
     private Result createEmptyResult() {
@@ -118,8 +174,9 @@ final class TopRowSearch {
     /** Returns what {@code finish} makes of the first rows, or the first result of {@code findResult}. See {@link TopRowSource.Search}. */
     Rows findRows(Execution execution, Function<TableRows, Rows> finish, LongFunction<@Nullable Rows> findResult) {
         long previousRowCount = execution.getChargedRowCount();
-        ZoneQueue queue = new ZoneQueue(bindScan(execution), this::findBestRank, budget, execution);
-        Result result = createEmptyResult();
+        IndexedRows indexed = new IndexedRows(execution);
+        ZoneQueue queue = new ZoneQueue(bindScan(indexed, execution), this::findBestRank, budget, execution);
+        Result result = indexed.result;
         List<ZoneScan> pendingZones = new ArrayList<>();
         long pendingRowCount = 0;
         long batchRowCount = limit;

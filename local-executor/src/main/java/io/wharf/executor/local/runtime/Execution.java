@@ -12,6 +12,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ public final class Execution {
         long chargedRowCount;
         long rowsSinceYield;
         boolean isFixed;
+        final Set<String> searchedIndexNames = new TreeSet<>();
     }
 
     private final ExecutionContext context;
@@ -132,6 +135,11 @@ public final class Execution {
 
     public boolean isMemoized(Object key) {
         return memo != null && memo.containsKey(key);
+    }
+
+    /** Returns the mutable set of the stored indexes from which the run has taken rows. */
+    public Set<String> getSearchedIndexNames() {
+        return budget.searchedIndexNames;
     }
 
     public long getChargedRowCount() {

@@ -1,8 +1,11 @@
 package io.wharf.executor.local.scan;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * One execution of a {@link TableAccess}.
@@ -16,6 +19,22 @@ public record BoundScan(
 
     static BoundScan of(List<SegmentScan> segments) {
         return new BoundScan(segments, UnaryOperator.identity(), 0);
+    }
+
+    /** Returns this scan with {@code narrowed}, which already have their candidates. */
+    BoundScan addSegments(List<SegmentScan> narrowed) {
+        Set<SegmentScan> narrowedSet = new HashSet<>(narrowed);
+        return new BoundScan(
+                Stream.concat(narrowed.stream(), segments.stream()).toList(),
+                selected -> Stream.concat(
+                                selected.stream().filter(narrowedSet::contains),
+                                indexSearch
+                                        .apply(selected.stream()
+                                                .filter(segment -> !narrowedSet.contains(segment))
+                                                .toList())
+                                        .stream())
+                        .toList(),
+                unprunedRowCount);
     }
 
     /** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */

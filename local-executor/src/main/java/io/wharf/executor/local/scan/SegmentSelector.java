@@ -17,14 +17,18 @@ import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.optimizer.pruning.FilePruner;
+import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
+import io.wharf.table.StatisticsSource;
 import io.wharf.table.TableSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the segments and candidate positions of one scan: by primary key if the filters give one, else by statistics and indexes. */
@@ -46,9 +50,13 @@ record SegmentSelector(
 
     private static final int MIN_CANDIDATE_LIMIT = 4096;
 
+    /** A stored index is faster than the cached indexes of more files. */
+    private static final int MAX_CACHED_SEARCH_FILE_COUNT = 2048;
+
     private record ProbeResult(IndexProbe probe, Positions positions) {}
 
-    BoundScan selectSegments(List<IndexProbe> probes) {
+    BoundScan selectSegments(
+            List<IndexProbe> probes, List<IndexAccess> storedIndexes, @Nullable FirstRowConsumer firstRows) {
         List<KeyFilter> filters = new ArrayList<>(probes.size());
         for (IndexProbe probe : probes) {
             if (probe instanceof IndexProbe.Keys keys) {
@@ -59,9 +67,75 @@ record SegmentSelector(
         if (primaryKeys != null) {
             return selectByPrimaryKeys(primaryKeys);
         }
+        List<IndexProbe> columnProbes = listColumnProbes(probes);
+        List<ColumnUse> uses = listUses(columnProbes);
+        List<SegmentReader> readers =
+                tryOpenSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
+        if (!storedIndexes.isEmpty() && (readers == null || !cache.isLoaded(readers, uses))) {
+            BoundScan scan = new StoredIndexSelector(this, storedIndexes, probes)
+                    .trySelectRows(readers == null ? table.getRowCount() : countRows(readers), firstRows);
+            if (scan != null) {
+                if (readers != null) {
+                    cache.recordStoredIndexSearch(readers, uses);
+                }
+                return scan;
+            }
+        }
+        readers = readers != null ? readers : Objects.requireNonNull(tryOpenSegments(Integer.MAX_VALUE));
+        cache.admitScan(table, readers, uses, execution.getContext().cancellation());
+        return selectByIndexes(readers, columnProbes);
+    }
+
+    /** Returns the scan of only {@code segments}. */
+    BoundScan scanSegments(List<Segment> segments, List<IndexProbe> probes) {
+        List<IndexProbe> columnProbes = listColumnProbes(probes);
+        Predicate<StatisticsSource> mayMatch = bindFileTest();
+        List<Segment> unpruned = segments.stream()
+                .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
+                .toList();
+        List<SegmentReader> readers = unpruned.stream().map(cache::openSegment).toList();
+        if (unpruned.stream().anyMatch(segment -> segment.data() instanceof DataFile)) {
+            cache.admitScan(
+                    table,
+                    readers,
+                    listUses(columnProbes),
+                    execution.getContext().cancellation());
+        }
+        return selectByIndexes(readers, columnProbes);
+    }
+
+    private Predicate<StatisticsSource> bindFileTest() {
+        return pruner.bindTest(
+                value -> Evaluator.evaluateScalar(value, execution),
+                execution.getContext().session().getTimeZone());
+    }
+
+    /** Opens the segments that statistics do not exclude. Returns null, without visiting all, if they are about {@code maxCount} or more. */
+    private @Nullable List<SegmentReader> tryOpenSegments(int maxCount) {
+        Predicate<StatisticsSource> mayMatch = bindFileTest();
+        int[] matchCount = {0};
+        List<Segment> segments = table.selectSegments(
+                files -> matchCount[0] < maxCount && mayMatch.test(files) && ++matchCount[0] < maxCount);
+        if (matchCount[0] == maxCount) {
+            return null;
+        }
+        List<SegmentReader> readers = new ArrayList<>(segments.size());
+        segments.forEach(segment -> readers.add(cache.openSegment(segment)));
+        return readers;
+    }
+
+    private static long countRows(List<SegmentReader> readers) {
+        long rowCount = 0;
+        for (SegmentReader reader : readers) {
+            rowCount += reader.getRowCount();
+        }
+        return rowCount;
+    }
+
+    private static List<IndexProbe> listColumnProbes(List<IndexProbe> probes) {
         List<IndexProbe> columnProbes = new ArrayList<>(probes.size());
         probes.forEach(probe -> addColumnProbes(probe, columnProbes));
-        return selectByIndexes(columnProbes);
+        return columnProbes;
     }
 
     /** Any column of a tuple may be the selective one. */
@@ -109,7 +183,11 @@ record SegmentSelector(
 
     private BoundScan selectByPrimaryKeys(RowBatch keys) {
         execution.chargeRows((long) PROBE_COST * keys.rowCount());
-        long[] addresses = table.findKeys(keys);
+        return BoundScan.of(readAddresses(table.findKeys(keys)));
+    }
+
+    /** Sorts {@code addresses}, and returns their distinct positions in each segment. */
+    List<SegmentRows> groupAddresses(long[] addresses) {
         Arrays.sort(addresses);
         List<SegmentRows> found = new ArrayList<>();
         long previousAddress = TableSnapshot.ABSENT;
@@ -128,25 +206,26 @@ record SegmentSelector(
             found.getLast().positions().add((int) (address - segmentStart));
             previousAddress = address;
         }
+        return found;
+    }
+
+    /** Returns scans of the live rows at {@code addresses}, which it sorts. */
+    List<SegmentScan> readAddresses(long[] addresses) {
+        List<SegmentRows> found = groupAddresses(addresses);
         List<SegmentScan> segments = new ArrayList<>(found.size());
         for (SegmentRows rows : cache.admitLookup(
                 table, found, valueUses, execution.getContext().cancellation())) {
-            segments.add(new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions())));
+            segments.add(createScan(rows));
         }
-        return BoundScan.of(segments);
+        return segments;
     }
 
-    private BoundScan selectByIndexes(List<IndexProbe> probes) {
-        List<SegmentReader> readers = new ArrayList<>();
-        long rowCount = 0;
-        for (Segment segment : pruner.selectSegments(
-                table,
-                value -> Evaluator.evaluateScalar(value, execution),
-                execution.getContext().session().getTimeZone())) {
-            readers.add(cache.openSegment(segment));
-            rowCount += segment.data().getRowCount();
-        }
-        cache.admitScan(table, readers, listUses(probes), execution.getContext().cancellation());
+    SegmentScan createScan(SegmentRows rows) {
+        return new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions()));
+    }
+
+    private BoundScan selectByIndexes(List<SegmentReader> readers, List<IndexProbe> probes) {
+        long rowCount = countRows(readers);
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         extendBudgetForLookups(probes, readers.size(), rowCount);
         List<SegmentScan> segments = new ArrayList<>(readers.size());

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import com.google.common.base.Suppliers;
 import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class TableAccess {
     private final List<IndexProbe.Source> keyHints;
     private final FilePruner pruner;
     private final ScanFilter filter;
+    private final Supplier<List<IndexAccess>> storedIndexes;
 
     private TableAccess(
             Plan.TableScan scan,
@@ -59,6 +62,7 @@ public final class TableAccess {
             analyzed = analyzed.addProbe(hint);
         }
         this.filter = analyzed;
+        this.storedIndexes = Suppliers.memoize(() -> IndexAccess.listAccesses(scan, conditions));
     }
 
     /** {@code liveSymbols} are those whose values the query needs. */
@@ -138,7 +142,9 @@ public final class TableAccess {
 
     public boolean hasRangeCondition() {
         return !filter.ranges().isEmpty()
-                || (!filter.hasEquality() && !filter.probes().isEmpty());
+                || (!filter.hasEquality()
+                        && (!filter.probes().isEmpty()
+                                || storedIndexes.get().stream().anyMatch(IndexAccess::narrowsByExpression)));
     }
 
     /** Returns the column of this table that {@code expression} is, apart from lossless casts, or null. */
@@ -152,6 +158,12 @@ public final class TableAccess {
 
     /** Evaluates the conditions' values and finds the segments that may hold matching rows. */
     public BoundScan bindScan(Execution execution, @Nullable IndexProbe extraProbe) {
+        return bindScan(execution, extraProbe, null);
+    }
+
+    /** The same for a query with a limit. The result lacks the segments whose first rows a stored index has passed to {@code firstRows}. */
+    public BoundScan bindScan(
+            Execution execution, @Nullable IndexProbe extraProbe, @Nullable FirstRowConsumer firstRows) {
         List<ColumnRange> ranges = filter.bindRanges(execution);
         for (ColumnRange range : ranges) {
             if (range.isEmpty()) {
@@ -159,9 +171,12 @@ public final class TableAccess {
             }
         }
         List<IndexProbe> probes = filter.bindProbes(ranges, extraProbe, execution);
+        return createSelector(ranges, execution).selectSegments(probes, storedIndexes.get(), firstRows);
+    }
+
+    private SegmentSelector createSelector(List<ColumnRange> ranges, Execution execution) {
         return new SegmentSelector(
-                        getTable(execution), cache.getTable(scan.table().id()), valueUses, pruner, ranges, execution)
-                .selectSegments(probes);
+                getTable(execution), cache.getTable(scan.table().id()), valueUses, pruner, ranges, execution);
     }
 
     /** Passes the matching rows of {@code zones} to {@code consumer}, a chunk at a time. */

@@ -1,0 +1,113 @@
+package io.wharf.engine.session;
+
+import com.google.common.collect.Multimap;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
+import io.wharf.sql.binder.Binder;
+import io.wharf.sql.command.Command;
+import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.index.IndexLayout;
+import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.proto.TransactionChanges;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds stored indexes on the session's node, so that its group pays. It conflicts with no write. */
+final class IndexBuilder {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IndexBuilder.class);
+
+    private final SessionState session;
+    private final Database database;
+
+    IndexBuilder(SessionState session) {
+        this.session = session;
+        this.database = session.database.getDatabase();
+    }
+
+    /** Builds the indexes that a commit has just declared. The commit stands whatever happens, and maintenance finishes what is left. */
+    void buildNewIndexes(Multimap<Long, Long> layoutIdsByTableId) {
+        try {
+            var _ = session.activeStatement.runPhase(
+                    session.settings.getValues().getStatementTimeoutMillis(), () -> {
+                        layoutIdsByTableId.forEach(this::completeIndex);
+                        return true;
+                    });
+        } catch (WharfException | StoreUnavailableException failure) {
+            LOGGER.debug("An index build is left to maintenance", failure);
+            session.sendNotice("the index exists, and its build continues in the background: " + failure.getMessage());
+        }
+    }
+
+    /** REINDEX. */
+    void rebuildIndexes(Command.Reindex command) {
+        session.transactions.rejectBlock("REINDEX");
+        SchemaCatalog catalog = session.database.getCatalog(true);
+        List<TableDefinition> tables = session.bindInEnvironment(
+                catalog,
+                session.settings.getValues(),
+                new SearchPathFilter(session.access, false),
+                environment -> Binder.resolveReindexTargets(command, environment));
+        for (TableDefinition table : tables) {
+            if (session.access.ownsObject(
+                    session.access.getDatabase().getRelation(catalog, table), table.schemaName())) {
+                Set<Long> layoutIds = IndexLayout.listNamedLayouts(table).stream()
+                        .filter(layout -> command.target() != Command.Reindex.Target.INDEX
+                                || layout.getDefinition()
+                                        .name()
+                                        .equals(command.nameParts().getLast()))
+                        .map(IndexLayout::getId)
+                        .collect(Collectors.toSet());
+                rebuildIndexes(table.id(), layoutIds::contains);
+            } else if (command.target() == Command.Reindex.Target.INDEX
+                    || command.target() == Command.Reindex.Target.TABLE) {
+                throw new WharfException(
+                        SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table " + table.name());
+            }
+        }
+    }
+
+    /** Replaces the runs of the selected indexes with ones that hold only the rows that are live now. Queries use the old ones until then. */
+    void rebuildIndexes(long tableId, LongPredicate layoutIdFilter) {
+        List<Long> layoutIds;
+        try (PinnedSnapshot pin = session.database.acquireSnapshot(true)) {
+            IndexMaintenance indexes = new IndexMaintenance(pin.getState(), tableId);
+            layoutIds = indexes.listLayoutIds().stream()
+                    .filter(layoutIdFilter::test)
+                    .toList();
+            for (long layoutId : layoutIds) {
+                var _ = database.commitRewrite(indexes.rebuildIndex(layoutId));
+            }
+        }
+        layoutIds.forEach(layoutId -> completeIndex(tableId, layoutId));
+    }
+
+    /** Returns once the index covers all files and no merge is due. */
+    private void completeIndex(long tableId, long layoutId) {
+        while (true) {
+            session.activeStatement.checkPhase();
+            try (PinnedSnapshot pin = session.database.acquireSnapshot(true)) {
+                Optional<Supplier<TransactionChanges>> step = new IndexMaintenance(pin.getState(), tableId)
+                        .findNextStep(layoutId, IndexMaintenance.BuildOrder.OLDEST_FIRST);
+                if (step.isEmpty()) {
+                    return;
+                }
+                var _ = database.commitRewrite(step.get().get());
+            } catch (WharfException exception) {
+                // Maintenance may have done the same step, or compacted its files.
+                if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw exception;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+# Stored indexes
+
+## Problem
+
+`CREATE INDEX` stored nothing. With caches of a tenth of a table of 20 million rows, a search by tracking code downloaded the whole
+table, 454 MB, and so did a customer's last 20 rows.
+
+## Options
+
+The figures in this table are computed from the block size of 16 KiB and from filters of 16 bits a key, for one random key.
+
+| | Per-file index | The same with cached filters | Table-wide sorted runs |
+|---|---|---|---|
+| Blocks read with 32 files | 32 | 1.1 | 1 to 4 |
+| With a million files | 1,000,000 | 2,500 false positives | About 14, in one round trip |
+| Memory for a million files | None | 2 TB | None. Cached directories, 0.1% of the index, save a round trip |
+| A customer's last 20 rows | A block of each file | The same, since most files have the customer | A block of each run |
+| An entry is written | With each compaction of its file | The same | Once for each tripling of its run: 7 times at 200 million rows |
+
+Per-file indexes are simpler, but no variant of them has a cost that is independent of the number of files. Runs were chosen.
+
+## Decisions
+
+- **Entries hold row ids.** An entry is then true forever, and masks decide whether it counts. There are no tombstones, repeated
+  entries are harmless, and compaction does not touch an index.
+- **An index records which ids it covers**, and queries scan the rest. One mechanism thus serves the tail, a build beside ingest, indexes of
+  earlier releases, uncommitted rows and a flush whose expression timed out. There is no state "invalid".
+- **The identity is a hash of the layout**, not an assigned id. Declared indexes of earlier releases have no id, and the hash decides
+  by itself which DDL keeps the runs. Its price is a rebuild when a column in an expression is renamed.
+- **A merge commits in steps.** One commit for a run of 15 TB would be 140 MB, need as much storage again, and be lost at a restart.
+- **Merges are by tier, with a factor of 3.** That is on average one run for each tripling. A factor of 2 has a fifth fewer runs
+  and rewrites an entry 1.6 times as often; a factor of 4 has a fifth more runs and rewrites 0.8 times as often.
+- **Keys are always ascending.** A cursor runs in both directions and returns whole groups of ties, so only an order of mixed
+  directions reads more entries than it needs.
+- **Cached structures come first.** A stored index is searched only if a file of the scan is cold, so a cached table takes the path that it took before.
+
+## Measurements
+
+20 million rows of 11 columns in 32 files, 425 MB. Each of the two caches had 45 MB. Bytes are those that the node's sockets received,
+as the mean of the second half of 40 to 100 requests with random parameters.
+
+| Index | Bytes a row | CPU seconds of the session's node |
+|---|---|---|
+| A tracking code of 14 characters | 13.0 | 25, and as many on the maintenance node, which built beside it |
+| (customer, time) | 10.1 | Not measured |
+
+| Request | MB |
+|---|---|
+| By tracking code: `count(*)`, 3 columns, all columns | 0.024, 0.13, 0.40 |
+| By primary key, all columns | 0.36 |
+| A customer's last 20 rows: 4 columns, all columns | 0.73, 3.0 |
+
+The index is a twentieth of a lookup's bytes. The rest are the row's pages.

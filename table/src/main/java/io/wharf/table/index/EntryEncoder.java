@@ -1,0 +1,92 @@
+package io.wharf.table.index;
+
+import io.wharf.common.CancellationPoints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.run.KeyFields;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.run.KeyWriter;
+import java.util.List;
+
+/** Computes the stored keys of rows. One thread uses it. */
+final class EntryEncoder {
+    interface KeyConsumer {
+        /** The first {@code keyLength} bytes of {@code key} are valid during the call. */
+        void acceptKey(int rowIndex, byte[] key, int keyLength);
+    }
+
+    /** Bounds the intermediate vectors of expressions. */
+    private static final int MAX_EVALUATED_ROW_COUNT = 4096;
+
+    private final IndexLayout layout;
+    private final List<Integer> includedIndexes;
+    private final KeyWriter writer = new KeyWriter();
+
+    EntryEncoder(IndexLayout layout) {
+        this.layout = layout;
+        includedIndexes = layout.listIncludedColumns().stream()
+                .map(layout.getInputColumns()::indexOf)
+                .toList();
+    }
+
+    /** Passes, in order, the key of each row that the index holds. {@code input} has {@link IndexLayout#getInputColumns}. */
+    void encodeRows(RowBatch input, KeyConsumer consumer) {
+        int stepRowCount = layout.getDefinition().hasExpressions() ? MAX_EVALUATED_ROW_COUNT : input.rowCount();
+        for (int start = 0; start < input.rowCount(); start += stepRowCount) {
+            encodeRange(input, start, Math.min(input.rowCount(), start + stepRowCount), consumer);
+        }
+    }
+
+    private void encodeRange(RowBatch input, int start, int end, KeyConsumer consumer) {
+        CancellationPoints.reportSteps(end - start);
+        IndexCompiler.Program program = layout.getProgram();
+        RowBatch rows =
+                end - start == input.rowCount() ? input : input.gather(Indexes.createRange(start, end), end - start);
+        int[] selectedIndexes;
+        RowBatch keys;
+        try {
+            selectedIndexes = program.selectRows(rows);
+            rows = selectedIndexes.length == rows.rowCount()
+                    ? rows
+                    : rows.gather(selectedIndexes, selectedIndexes.length);
+            keys = program.computeKeys(rows);
+        } catch (WharfException failure) {
+            if (!dependsOnRow(failure)) {
+                throw failure;
+            } else if (end - start == 1) {
+                consumer.acceptKey(start, KeySpan.FAILURES.start(), 1);
+            } else {
+                encodeRange(input, start, (start + end) >>> 1, consumer);
+                encodeRange(input, (start + end) >>> 1, end, consumer);
+            }
+            return;
+        }
+        ColumnVector[] keyVectors = keys.columns().toArray(ColumnVector[]::new);
+        ColumnVector[] includedVectors =
+                rows.selectColumns(includedIndexes).columns().toArray(ColumnVector[]::new);
+        for (int row = 0; row < selectedIndexes.length; row++) {
+            writer.clearKey();
+            appendFields(keyVectors, row);
+            if (writer.getLength() < KeyFields.PREFIX_BYTES) {
+                appendFields(includedVectors, row);
+            }
+            writer.shortenKey();
+            consumer.acceptKey(start + selectedIndexes[row], writer.getBytes(), writer.getLength());
+        }
+    }
+
+    private static boolean dependsOnRow(WharfException failure) {
+        return failure.getSqlState().isDataException()
+                || failure.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+                || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
+    }
+
+    private void appendFields(ColumnVector[] vectors, int row) {
+        for (ColumnVector vector : vectors) {
+            writer.appendValue(vector, row);
+        }
+    }
+}

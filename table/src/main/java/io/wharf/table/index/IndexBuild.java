@@ -1,0 +1,135 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.Lists;
+import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.proto.IndexEdit;
+import io.wharf.table.proto.IndexRecord;
+import io.wharf.table.run.EntryBuffer;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.write.UploadScope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Indexes the live rows of some committed segments. It references no other segment, and so no other unflushed rows. */
+public final class IndexBuild {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexBuild.class);
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The ids around {@code segment} that no other segment has. Covering them keeps the covered ranges few. */
+    private record Source(TableSegment segment, long firstId, long endId) {}
+
+    private final UploadScope scope;
+    private final long tableId;
+    private final IndexLayout layout;
+    private final List<Source> sources;
+
+    /** {@code segments} are in order. Those in memory are not appended to in {@code table}. */
+    public IndexBuild(UploadScope scope, TableState table, IndexLayout layout, List<TableSegment> segments) {
+        this.scope = scope;
+        this.layout = layout;
+        tableId = table.getDefinition().id();
+        sources =
+                segments.stream().map(segment -> describeSource(table, segment)).toList();
+    }
+
+    private static Source describeSource(TableState table, TableSegment segment) {
+        RowIdSpace space = RowIdSpace.findSpace(segment.getFirstRowId());
+        TableSegment previous = table.getTree().findFloor(segment.getFirstRowId() - 1);
+        TableSegment next = table.getTree().findFirstEndingAfter(segment.getEndRowId());
+        return new Source(
+                segment,
+                Math.max(space.firstId, previous == null ? 0 : previous.getEndRowId()),
+                Math.min(table.getCounters().getNextId(space), next == null ? Long.MAX_VALUE : next.getFirstRowId()));
+    }
+
+    /** Uploads the runs, and returns the edit that adds them. */
+    IndexEdit.Builder writeRuns() {
+        return writeRuns(
+                _ -> {},
+                Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new)::throwIfCancelled);
+    }
+
+    /** The same for a flush, which the index's expressions must not block: returns empty if they fail or time out. {@code uploadListener} receives the key of each object. */
+    public Optional<IndexEdit.Builder> tryWriteRuns(Consumer<String> uploadListener) {
+        if (!layout.getDefinition().hasExpressions()) {
+            return Optional.of(writeRuns(uploadListener, () -> {}));
+        }
+        long startNanos = System.nanoTime();
+        try {
+            return Optional.of(writeRuns(uploadListener, () -> {
+                if (System.nanoTime() - startNanos > FLUSH_TIMEOUT.toNanos()) {
+                    throw new WharfException(SqlState.QUERY_CANCELED, "the build took longer than " + FLUSH_TIMEOUT);
+                }
+            }));
+        } catch (WharfException failure) {
+            LOG.warn(
+                    "a flush leaves index {} to a later build: {}",
+                    layout.getDefinition().name(),
+                    failure.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private IndexEdit.Builder writeRuns(Consumer<String> uploadListener, Runnable cancellationCheck) {
+        RunWriter writer = new RunWriter(scope, layout, uploadListener);
+        IndexEdit.Builder edit = IndexEdit.newBuilder().setTableId(tableId);
+        edit.getAdditionsBuilder().setLayoutId(layout.getId());
+        // Flushes and bulk writes keep half of the workers.
+        int parallelism = Math.max(1, scope.storage().getOptions().workerThreadCount() / 2);
+        for (List<List<Source>> groups : Lists.partition(groupSources(), parallelism)) {
+            scope.storage()
+                    .getComputeWorkers()
+                    .mapInParallel(
+                            groups,
+                            group -> CancellationPoints.runCancellable(
+                                    cancellationCheck, () -> indexGroup(writer, group)))
+                    .forEach(edit::mergeAdditions);
+        }
+        return edit;
+    }
+
+    /** Small segments share a run. */
+    private List<List<Source>> groupSources() {
+        List<List<Source>> groups = new ArrayList<>();
+        long rowCount = 0;
+        for (Source source : sources) {
+            rowCount += source.segment.getLiveRowCount();
+            if (groups.isEmpty() || rowCount > scope.storage().getOptions().fileRowCount()) {
+                groups.add(new ArrayList<>());
+                rowCount = source.segment.getLiveRowCount();
+            }
+            groups.getLast().add(source);
+        }
+        return groups;
+    }
+
+    private IndexRecord indexGroup(RunWriter writer, List<Source> group) {
+        long rowCount = group.stream()
+                .mapToLong(source -> source.segment.getLiveRowCount())
+                .sum();
+        long sizeBytes = Math.min(
+                2 * rowCount * EntryBuffer.ENTRY_OVERHEAD_BYTES, RunBuilder.getMaxBufferBytes(scope.storage()));
+        return scope.storage().getEncodingMemory().runTask(sizeBytes, () -> {
+            RunBuilder builder = new RunBuilder(writer);
+            for (Source source : group) {
+                RowIdSet.Builder liveIds = new RowIdSet.Builder();
+                source.segment.collectLiveIds(liveIds);
+                builder.addRows(source.segment.readLiveRows(layout.getInputColumns()), liveIds.build());
+                builder.addCoveredIds(source.firstId, source.endId);
+            }
+            return builder.finishRuns();
+        });
+    }
+}

@@ -1,0 +1,164 @@
+package io.wharf.table.index;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
+import io.wharf.common.FormatFeature;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.TableStorage;
+import io.wharf.table.run.KeyFields;
+import io.wharf.table.run.KeyWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Determines the entries of an index. Its id is a hash of all that they depend on, so an index keeps its runs through any DDL that
+ * does not change them, and equal indexes share theirs. Immutable.
+ */
+public final class IndexLayout {
+    /** Indexes of other methods are only declared. */
+    private static final Set<String> STORED_METHODS = Set.of("btree", "hash");
+
+    private static final Supplier<Optional<IndexCompiler>> COMPILER =
+            Suppliers.memoize(() -> ServiceLoader.load(IndexCompiler.class, IndexCompiler.class.getClassLoader())
+                    .findFirst());
+
+    private final IndexDefinition definition;
+    private final List<ColumnDefinition> inputColumns;
+    private final long id;
+    private final Supplier<Optional<IndexCompiler.Program>> program;
+
+    private IndexLayout(TableDefinition table, IndexDefinition definition) {
+        this.definition = definition;
+        inputColumns = definition.columnIds().stream().map(table::getColumnById).toList();
+        id = Hashing.sha256()
+                .hashString(describeEntries(), StandardCharsets.UTF_8)
+                .asLong();
+        program = Suppliers.memoize(() -> (definition.hasExpressions()
+                        ? COMPILER.get().flatMap(compiler -> compiler.compileIndex(table, definition))
+                        : Optional.<IndexCompiler.Program>of(new ColumnProgram()))
+                .filter(compiled -> compiled.getKeyTypes().stream().allMatch(KeyWriter::supportsType)));
+    }
+
+    /** Returns a layout for each stored index of {@code table}. Several may have one id. */
+    public static List<IndexLayout> listNamedLayouts(TableDefinition table) {
+        return table.indexes().stream()
+                .filter(index -> STORED_METHODS.contains(index.method()))
+                .map(index -> new IndexLayout(table, index))
+                .toList();
+    }
+
+    /** Returns the distinct layouts of the indexes of {@code table}. */
+    public static List<IndexLayout> listLayouts(TableDefinition table) {
+        Map<Long, IndexLayout> layoutsById = new LinkedHashMap<>();
+        listNamedLayouts(table).forEach(layout -> layoutsById.putIfAbsent(layout.id, layout));
+        return List.copyOf(layoutsById.values());
+    }
+
+    public long getId() {
+        return id;
+    }
+
+    public IndexDefinition getDefinition() {
+        return definition;
+    }
+
+    /** Returns the columns that the entries are computed from. */
+    public List<ColumnDefinition> getInputColumns() {
+        return inputColumns;
+    }
+
+    /** Returns the included columns that follow the keys in each entry: those whose values an entry can restore. */
+    public List<ColumnDefinition> listIncludedColumns() {
+        return definition.includedColumnIds().stream()
+                .map(this::getInputColumn)
+                .filter(column -> KeyFields.isDecodable(column.type()))
+                .toList();
+    }
+
+    /** Returns false if a key's type has no stored form, or a change of the table has made the index's text invalid. */
+    public boolean isStorable() {
+        return program.get().isPresent();
+    }
+
+    /** Returns whether the index is storable, and the cluster's format has stored indexes. */
+    public boolean isWritable(TableStorage storage) {
+        return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES) && isStorable();
+    }
+
+    IndexCompiler.Program getProgram() {
+        return program.get()
+                .orElseThrow(() -> WharfException.createUnsupported("storing index \"" + definition.name() + "\""));
+    }
+
+    private ColumnDefinition getInputColumn(int columnId) {
+        return inputColumns.get(definition.columnIds().indexOf(columnId));
+    }
+
+    /** Part of the stored format: another text makes every index lose its runs. */
+    private String describeEntries() {
+        StringBuilder text = new StringBuilder();
+        for (IndexDefinition.Key key : definition.keys()) {
+            text.append(" key ")
+                    .append(
+                            key.expressionSql() == null
+                                    ? describeField(getInputColumn(key.columnId()))
+                                    : delimitText(key.expressionSql()));
+        }
+        listIncludedColumns().forEach(column -> text.append(" include ").append(describeField(column)));
+        if (definition.predicateSql() != null) {
+            text.append(" where ").append(delimitText(definition.predicateSql()));
+        }
+        if (definition.hasExpressions()) {
+            inputColumns.forEach(column -> text.append(" column " + column.id() + " " + delimitText(column.name()) + " "
+                    + column.type().getOid() + " " + column.type().encodeModifiers() + " "
+                    + column.hasAsciiCollation()));
+        }
+        return text.toString();
+    }
+
+    /** A type changes without a rewrite only by widening, which keeps the encoding unless the kind of vector changes. */
+    private static String describeField(ColumnDefinition column) {
+        return column.id() + (column.type().getVectorKind() == VectorKind.OBJECT ? " object" : "");
+    }
+
+    private static String delimitText(String text) {
+        return text.length() + ":" + text;
+    }
+
+    /** The program of an index without expressions. */
+    private final class ColumnProgram implements IndexCompiler.Program {
+        private final List<Integer> keyIndexes = definition.keys().stream()
+                .map(key -> definition.columnIds().indexOf(key.columnId()))
+                .toList();
+
+        @Override
+        public List<SqlType> getKeyTypes() {
+            return keyIndexes.stream()
+                    .map(index -> inputColumns.get(index).type())
+                    .toList();
+        }
+
+        @Override
+        public int[] selectRows(RowBatch input) {
+            return Indexes.createRange(0, input.rowCount());
+        }
+
+        @Override
+        public RowBatch computeKeys(RowBatch input) {
+            return input.selectColumns(keyIndexes);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.Lists;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.Segment;
+import io.wharf.table.proto.IndexEdit;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.write.Changes;
+import io.wharf.table.write.SegmentRewriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Creates the commits that build and merge the indexes of one table in {@code state}. None of them conflicts with a write. */
+public record IndexMaintenance(DatabaseState state, long tableId) {
+    /** Bounds the work that a conflict or a restart discards. */
+    private static final int MAX_STEP_FILE_COUNT = 4;
+
+    /** Two nodes that build one index start at opposite ends of the table. */
+    public enum BuildOrder {
+        OLDEST_FIRST,
+        NEWEST_FIRST
+    }
+
+    /** Returns the ids of the layouts that can have runs. */
+    public List<Long> listLayoutIds() {
+        return getTable().getIndexes().indexes().stream()
+                .map(StoredIndex::layout)
+                .filter(layout -> layout.isWritable(state.getStorage()))
+                .map(IndexLayout::getId)
+                .toList();
+    }
+
+    /** Returns the task that uploads the next step of a build or merge of the index {@code layoutId}, or empty if none is due. */
+    public Optional<Supplier<TransactionChanges>> findNextStep(long layoutId, BuildOrder order) {
+        StoredIndex index = state.findTableState(tableId) == null
+                ? null
+                : getTable().getIndexes().findIndex(layoutId);
+        if (index == null || !index.layout().isWritable(state.getStorage())) {
+            return Optional.empty();
+        }
+        List<TableSegment> files = index.listUncoveredFiles(getTable().getTree());
+        Optional<RunMerge> merge = files.isEmpty() || index.runs().size() >= MergePolicy.MAX_INPUT_COUNT
+                ? MergePolicy.chooseMerge(index, getTable().getRowCount())
+                : Optional.empty();
+        if (merge.isPresent()) {
+            return Optional.of(() -> createCommit(merge.get()
+                    .writeStep(
+                            new RunWriter(state.getUploadScope(), index.layout(), _ -> {}),
+                            getTable().getTree())));
+        }
+        int fileCount = Math.min(
+                files.size(),
+                Math.max(MAX_STEP_FILE_COUNT, state.getStorage().getOptions().workerThreadCount()));
+        int firstIndex = order == BuildOrder.OLDEST_FIRST ? 0 : files.size() - fileCount;
+        List<TableSegment> sources = files.subList(firstIndex, firstIndex + fileCount);
+        return sources.isEmpty()
+                ? Optional.empty()
+                : Optional.of(() -> createCommit(buildRuns(index.layout(), sources)
+                        .addAllSources(Lists.transform(sources, SegmentRewriter::describeInput))));
+    }
+
+    /** Returns the builds for those of {@code segments} that are in memory, so that a flush commits files that are covered. */
+    public List<IndexBuild> prepareFlush(List<Segment> segments) {
+        List<TableSegment> chunks = segments.stream()
+                .filter(segment -> segment.data() instanceof MemoryRows)
+                .map(segment -> getTable().getSegmentOfAddress(segment.data().getFirstRowId()))
+                .toList();
+        return getTable().getIndexes().indexes().stream()
+                .filter(index -> !chunks.isEmpty() && index.layout().isWritable(state.getStorage()))
+                .map(index -> new IndexBuild(state.getUploadScope(), getTable(), index.layout(), chunks))
+                .toList();
+    }
+
+    /** Uploads new runs for all files, and returns the commit that replaces the content of the index {@code layoutId} with them. */
+    public TransactionChanges rebuildIndex(long layoutId) {
+        IndexLayout layout = Objects.requireNonNull(getTable().getIndexes().findIndex(layoutId))
+                .layout();
+        return createCommit(buildRuns(
+                        layout,
+                        StoredIndex.createEmpty(layout)
+                                .listUncoveredFiles(getTable().getTree()))
+                .setReplacesContent(true));
+    }
+
+    private IndexEdit.Builder buildRuns(IndexLayout layout, List<TableSegment> files) {
+        return new IndexBuild(state.getUploadScope(), getTable(), layout, files).writeRuns();
+    }
+
+    private TransactionChanges createCommit(IndexEdit.Builder edit) {
+        return Changes.startMaintenance(state, tableId)
+                .addIndexEdits(edit.setTableId(tableId))
+                .build();
+    }
+
+    private TableState getTable() {
+        return state.getTableState(tableId);
+    }
+}

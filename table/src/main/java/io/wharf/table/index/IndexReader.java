@@ -1,0 +1,142 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.run.EntryBuffer;
+import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.KeyFields;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query's access to one index of a snapshot. Its results are the entries of live rows in covered segments, with each row's address
+ * in place of its id. The query scans {@link #listUncoveredSegments} itself. One thread uses it.
+ */
+public final class IndexReader {
+    private final TableStorage storage;
+    private final SegmentTree tree;
+    private final StoredIndex index;
+    private final List<TableSegment> uncoveredSegments;
+    private final boolean hasPartlyCoveredSegment;
+
+    private IndexReader(TableStorage storage, SegmentTree tree, StoredIndex index) {
+        this.storage = storage;
+        this.tree = tree;
+        this.index = index;
+        uncoveredSegments = index.listUncoveredSegments(tree);
+        hasPartlyCoveredSegment = uncoveredSegments.stream()
+                .anyMatch(segment -> index.coveredIds()
+                        .intersects(Range.closedOpen(segment.getFirstRowId(), segment.getEndRowId())));
+    }
+
+    /** Returns null unless the table {@code tableId} has an index with {@code layoutId} that covers some rows. */
+    public static @Nullable IndexReader tryOpenIndex(DatabaseSnapshot snapshot, long tableId, long layoutId) {
+        if (!(snapshot instanceof DatabaseState state)) {
+            return null;
+        }
+        TableState table = state.getTableState(tableId);
+        StoredIndex index = table.getIndexes().findIndex(layoutId);
+        return index == null || index.isEmpty() ? null : new IndexReader(state.getStorage(), table.getTree(), index);
+    }
+
+    public List<Segment> listUncoveredSegments() {
+        return Lists.transform(uncoveredSegments, TableSegment::asSegment);
+    }
+
+    /**
+     * Returns the rows in the {@link KeySpan#normalizeSpans normalized} {@code spans}, in no order and possibly repeated. Returns null
+     * if the spans have more than {@code maxEntryCount} entries.
+     */
+    public @Nullable EntryBuffer findRows(List<KeySpan> spans, long maxEntryCount) {
+        EntryBuffer rows = new EntryBuffer();
+        RunSearch search = new RunSearch(storage, spans, maxEntryCount, (_, entry) -> addLiveRow(entry, rows));
+        return storage.getLookupAdmission().callRead(() -> search.searchRuns(index.runs())) ? rows : null;
+    }
+
+    /** Opens a scan of {@code spans}, one after another, in the order of the first {@code fieldCount} fields. */
+    public OrderedScan openOrderedScan(List<KeySpan> spans, int fieldCount, boolean descending) {
+        return new OrderedScan(spans.iterator(), fieldCount, descending);
+    }
+
+    private void addLiveRow(EntryCursor entry, EntryBuffer rows) {
+        long address = tree.findLiveAddress(entry.getRowId());
+        if (address != TableSnapshot.ABSENT
+                && (!hasPartlyCoveredSegment || index.coversSegment(Objects.requireNonNull(tree.findFloor(address))))) {
+            rows.addEntry(entry.getKey(), entry.getKeyLength(), address);
+        }
+    }
+
+    /** Yields rows in batches. Every row of a batch sorts before every row of a later one. */
+    public final class OrderedScan {
+        private final Iterator<KeySpan> spans;
+        private final int fieldCount;
+        private final boolean descending;
+
+        /** At the first entry that has not been returned, or null between spans. */
+        private @Nullable EntryCursor cursor;
+
+        private OrderedScan(Iterator<KeySpan> spans, int fieldCount, boolean descending) {
+            this.spans = spans;
+            this.fieldCount = fieldCount;
+            this.descending = descending;
+        }
+
+        /**
+         * Returns the next {@code minRowCount} rows and their ties, or fewer at the end. Returns null, and cannot continue, if that
+         * takes more than {@code maxEntryCount} entries.
+         */
+        public @Nullable EntryBuffer readRows(int minRowCount, long maxEntryCount) {
+            EntryBuffer rows = new EntryBuffer();
+            return storage.getLookupAdmission().callRead(() -> fillBatch(rows, minRowCount, maxEntryCount))
+                    ? rows
+                    : null;
+        }
+
+        private boolean fillBatch(EntryBuffer rows, int minRowCount, long maxEntryCount) {
+            byte[] lastFields = null;
+            for (long entryCount = 0; entryCount <= maxEntryCount; entryCount++) {
+                EntryCursor entry = peekEntry();
+                if (entry == null || (lastFields != null && !Arrays.equals(lastFields, copyOrderFields(entry)))) {
+                    return true;
+                }
+                addLiveRow(entry, rows);
+                if (lastFields == null && rows.size() == minRowCount) {
+                    lastFields = copyOrderFields(entry);
+                }
+                cursor = entry.advanceEntry() ? entry : null;
+            }
+            return false;
+        }
+
+        private byte[] copyOrderFields(EntryCursor entry) {
+            return Arrays.copyOf(
+                    entry.getKey(), KeyFields.measureOrder(entry.getKey(), entry.getKeyLength(), fieldCount));
+        }
+
+        private @Nullable EntryCursor peekEntry() {
+            while (cursor == null && spans.hasNext()) {
+                KeySpan span = spans.next();
+                EntryCursor merged = RunCursor.mergeCursors(
+                        storage,
+                        index.runs().stream()
+                                .map(run -> RunCursor.openForQuery(storage, run, span, descending))
+                                .toList(),
+                        descending);
+                cursor = merged.advanceEntry() ? merged : null;
+            }
+            return cursor;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.Lists;
+import io.wharf.table.proto.IndexRunRecord;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.run.KeySpan;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A sorted run: parts whose entries ascend from each to the next. Immutable; compared by identity. */
+public final class IndexRun {
+    private final long id;
+    private final int firstPartNumber;
+    private final List<RunPart> parts;
+    private final List<Long> inputRunIds;
+    private final long entryCount;
+
+    private IndexRun(long id, int firstPartNumber, List<RunPart> parts, List<Long> inputRunIds) {
+        this.id = id;
+        this.firstPartNumber = firstPartNumber;
+        this.parts = List.copyOf(parts);
+        this.inputRunIds = inputRunIds;
+        entryCount = parts.stream()
+                .mapToLong(part -> part.getDescriptor().getEntryCount())
+                .sum();
+    }
+
+    /** Adds {@code rowIdOffset} to the ids of {@code stored}. */
+    static IndexRun decodeRun(IndexRunRecord stored, long rowIdOffset) {
+        return new IndexRun(
+                stored.getId(),
+                stored.getFirstPartNumber(),
+                stored.getPartsList().stream()
+                        .map(part -> new RunPart(part.toBuilder()
+                                .setRowIdOffset(part.getRowIdOffset() + rowIdOffset)
+                                .build()))
+                        .toList(),
+                stored.getInputRunIdsList());
+    }
+
+    /** Encodes the run without the parts before {@code firstPartIndex}. */
+    IndexRunRecord.Builder encodeRun(int firstPartIndex) {
+        return IndexRunRecord.newBuilder()
+                .setId(id)
+                .setFirstPartNumber(firstPartNumber)
+                .addAllInputRunIds(inputRunIds)
+                .addAllParts(Lists.transform(parts.subList(firstPartIndex, parts.size()), RunPart::getDescriptor));
+    }
+
+    long getId() {
+        return id;
+    }
+
+    int getFirstPartNumber() {
+        return firstPartNumber;
+    }
+
+    int getEndPartNumber() {
+        return firstPartNumber + parts.size();
+    }
+
+    List<RunPart> getParts() {
+        return parts;
+    }
+
+    /** Returns the runs that an unfinished merge is moving into this one. */
+    List<Long> getInputRunIds() {
+        return inputRunIds;
+    }
+
+    public long getEntryCount() {
+        return entryCount;
+    }
+
+    public List<ObjectReference> listObjects() {
+        return Lists.transform(parts, part -> part.getDescriptor().getObject());
+    }
+
+    IndexRun removeFirstParts(int partCount) {
+        return partCount == 0
+                ? this
+                : new IndexRun(id, firstPartNumber + partCount, parts.subList(partCount, parts.size()), inputRunIds);
+    }
+
+    /** Returns this run followed by the parts of {@code continuation}, with the inputs of that. */
+    IndexRun appendRun(IndexRun continuation) {
+        return new IndexRun(
+                id,
+                firstPartNumber,
+                Stream.concat(parts.stream(), continuation.parts.stream()).toList(),
+                continuation.inputRunIds);
+    }
+
+    /** Returns the index of the first part that does not end before {@code span}. */
+    int findFirstPart(KeySpan span) {
+        return countLeadingParts(part -> part.endsBefore(span));
+    }
+
+    /** Returns the index of the first part that starts after {@code span}. */
+    int findEndPart(KeySpan span) {
+        return countLeadingParts(part -> !part.startsAfter(span));
+    }
+
+    private int countLeadingParts(Predicate<RunPart> isLeading) {
+        int low = 0;
+        int high = parts.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (isLeading.test(parts.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

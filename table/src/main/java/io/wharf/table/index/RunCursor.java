@@ -1,0 +1,125 @@
+package io.wharf.table.index;
+
+import io.wharf.common.Cancellation;
+import io.wharf.table.TableStorage;
+import io.wharf.table.run.EntryBuffer;
+import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.run.LeafCursor;
+import io.wharf.table.run.MergingCursor;
+import io.wharf.table.run.PartDirectory;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the entries of one run that are in a span, in either direction. Each read fetches twice as many leaves as the last. */
+final class RunCursor extends EntryCursor {
+    private static final int MAX_READ_LEAF_COUNT = 16;
+
+    private final TableStorage storage;
+    private final IndexRun run;
+    private final KeySpan span;
+    private final boolean descending;
+    private final boolean isSequential;
+    private final Queue<LeafCursor> fetchedLeaves = new ArrayDeque<>();
+    private int remainingPartCount;
+    private int partIndex;
+    private int remainingLeafCount;
+    private int nextLeafIndex;
+    private int readLeafCount;
+    private @Nullable EntryCursor leaf;
+
+    private RunCursor(TableStorage storage, IndexRun run, KeySpan span, boolean descending, boolean isSequential) {
+        this.storage = storage;
+        this.run = run;
+        this.span = span;
+        this.descending = descending;
+        this.isSequential = isSequential;
+        remainingPartCount = run.findEndPart(span) - run.findFirstPart(span);
+        partIndex = descending ? run.findEndPart(span) : run.findFirstPart(span) - 1;
+        readLeafCount = isSequential ? MAX_READ_LEAF_COUNT : 1;
+    }
+
+    /** Opens a cursor for a query, which is likely to stop early. */
+    static RunCursor openForQuery(TableStorage storage, IndexRun run, KeySpan span, boolean descending) {
+        return new RunCursor(storage, run, span, descending, false);
+    }
+
+    /** Opens an ascending cursor for one pass, which bypasses the cache. */
+    static RunCursor openForPass(TableStorage storage, IndexRun run, KeySpan span) {
+        return new RunCursor(storage, run, span, false, true);
+    }
+
+    /** Moves {@code cursors} to their first entries in parallel, and merges them. */
+    static MergingCursor mergeCursors(TableStorage storage, List<RunCursor> cursors, boolean descending) {
+        List<Boolean> hasEntry = storage.getIndexReaders().mapInParallel(cursors, RunCursor::advanceEntry);
+        return new MergingCursor(
+                IntStream.range(0, cursors.size())
+                        .filter(hasEntry::get)
+                        .mapToObj(cursors::get)
+                        .toList(),
+                descending);
+    }
+
+    /** Returns the number of parts before the current entry of an ascending cursor, or all parts once it has ended. */
+    int countPassedParts() {
+        return leaf == null ? run.getParts().size() : partIndex;
+    }
+
+    @Override
+    public boolean advanceEntry() {
+        while (leaf == null || !leaf.advanceEntry()) {
+            leaf = openNextLeaf();
+            if (leaf == null) {
+                return false;
+            }
+        }
+        shareEntry(leaf);
+        return true;
+    }
+
+    private @Nullable EntryCursor openNextLeaf() {
+        if (fetchedLeaves.isEmpty() && (remainingLeafCount > 0 || remainingPartCount > 0)) {
+            fetchLeaves();
+        }
+        LeafCursor next = fetchedLeaves.poll();
+        if (next == null) {
+            return null;
+        }
+        next.seekSpan(span);
+        if (!descending) {
+            return next;
+        }
+        EntryBuffer entries = new EntryBuffer();
+        while (next.advanceEntry()) {
+            entries.addEntry(next);
+        }
+        return entries.reverseEntries();
+    }
+
+    private void fetchLeaves() {
+        Cancellation.checkWait();
+        int step = descending ? -1 : 1;
+        boolean entersPart = remainingLeafCount == 0;
+        partIndex += entersPart ? step : 0;
+        RunPart part = run.getParts().get(partIndex);
+        PartDirectory directory = part.loadDirectory(storage);
+        if (entersPart) {
+            remainingPartCount--;
+            remainingLeafCount = directory.findLastLeaf(span) - directory.findFirstLeaf(span) + 1;
+            nextLeafIndex = descending ? directory.findLastLeaf(span) : directory.findFirstLeaf(span);
+        }
+        int leafCount = Math.min(readLeafCount, remainingLeafCount);
+        fetchedLeaves.addAll(part.readLeaves(
+                storage,
+                IntStream.range(0, leafCount)
+                        .mapToObj(index -> directory.getLeafRange(nextLeafIndex + step * index))
+                        .toList(),
+                isSequential));
+        nextLeafIndex += step * leafCount;
+        remainingLeafCount -= leafCount;
+        readLeafCount = Math.min(2 * readLeafCount, MAX_READ_LEAF_COUNT);
+    }
+}

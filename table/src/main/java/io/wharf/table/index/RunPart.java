@@ -1,0 +1,66 @@
+package io.wharf.table.index;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.proto.IndexPart;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.run.LeafCursor;
+import io.wharf.table.run.PartDirectory;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** One object of an {@link IndexRun}, and the reads of it. Thread-safe. */
+final class RunPart {
+    private final IndexPart descriptor;
+    private final byte[] firstKey;
+    private final byte[] lastKey;
+
+    RunPart(IndexPart descriptor) {
+        firstKey = descriptor.getFirstKey().toByteArray();
+        lastKey = descriptor.getLastKey().toByteArray();
+        // The parsed keys would keep their whole log entry in the heap.
+        this.descriptor = descriptor.toBuilder()
+                .setFirstKey(UnsafeByteOperations.unsafeWrap(firstKey))
+                .setLastKey(UnsafeByteOperations.unsafeWrap(lastKey))
+                .build();
+    }
+
+    IndexPart getDescriptor() {
+        return descriptor;
+    }
+
+    boolean endsBefore(KeySpan span) {
+        return Arrays.compareUnsigned(lastKey, span.start()) < 0;
+    }
+
+    boolean startsAfter(KeySpan span) {
+        return Arrays.compareUnsigned(firstKey, span.end()) >= 0;
+    }
+
+    PartDirectory loadDirectory(TableStorage storage) {
+        ObjectReference object = descriptor.getObject();
+        ByteRange range =
+                ByteRange.createRange(object.getSizeBytes() - descriptor.getDirectoryBytes(), object.getSizeBytes());
+        return storage.getObjectReader()
+                .loadMetadata(
+                        object,
+                        PartDirectory.class,
+                        () -> new PartDirectory(storage.getObjectReader()
+                                .readRanges(object, List.of(range))
+                                .getFirst()),
+                        PartDirectory::estimateHeapBytes);
+    }
+
+    /** Reads the leaves at {@code ranges} in one round trip. Those of a sequential pass are not cached. */
+    List<LeafCursor> readLeaves(TableStorage storage, List<ByteRange> ranges, boolean isSequential) {
+        List<ByteBuffer> leaves = isSequential
+                ? storage.getObjectReader().readRangesOnce(descriptor.getObject(), ranges)
+                : storage.getObjectReader().readRanges(descriptor.getObject(), ranges);
+        return leaves.stream()
+                .map(leaf -> new LeafCursor(leaf, descriptor.getRowIdOffset()))
+                .toList();
+    }
+}

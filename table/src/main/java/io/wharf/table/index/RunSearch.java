@@ -1,0 +1,116 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.wharf.table.TableStorage;
+import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.run.LeafCursor;
+import io.wharf.table.run.PartDirectory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Searches runs for many spans at once. It takes two round trips: one for the uncached directories, and one for the leaves. */
+final class RunSearch {
+    /** Bounds the memory of one read. */
+    private static final int MAX_READ_LEAF_COUNT = 64;
+
+    /** Receives entries, from one thread at a time. */
+    interface MatchConsumer {
+        void acceptMatch(int spanIndex, EntryCursor entry);
+    }
+
+    private record PartSearch(RunPart part, IntArrayList spanIndexes) {}
+
+    private final TableStorage storage;
+    private final List<KeySpan> spans;
+    private final MatchConsumer consumer;
+    private final AtomicLong remainingEntryCount;
+
+    /** {@code spans} are disjoint and ascending. */
+    RunSearch(TableStorage storage, List<KeySpan> spans, long maxEntryCount, MatchConsumer consumer) {
+        this.storage = storage;
+        this.spans = spans;
+        this.consumer = consumer;
+        remainingEntryCount = new AtomicLong(maxEntryCount);
+    }
+
+    /** Passes the entries of {@code runs} in the spans to the consumer. Returns false, and omits some, if they are too many. */
+    boolean searchRuns(List<IndexRun> runs) {
+        List<PartSearch> searches = new ArrayList<>();
+        runs.forEach(run -> addSearches(run, searches));
+        return !storage.getIndexReaders()
+                .mapInParallel(searches, this::searchPart)
+                .contains(false);
+    }
+
+    private void addSearches(IndexRun run, List<PartSearch> searches) {
+        List<RunPart> parts = run.getParts();
+        int lastPartIndex = -1;
+        for (int spanIndex = 0; spanIndex < spans.size(); spanIndex++) {
+            KeySpan span = spans.get(spanIndex);
+            for (int partIndex = run.findFirstPart(span);
+                    partIndex < parts.size() && !parts.get(partIndex).startsAfter(span);
+                    partIndex++) {
+                if (partIndex != lastPartIndex) {
+                    searches.add(new PartSearch(parts.get(partIndex), new IntArrayList()));
+                    lastPartIndex = partIndex;
+                }
+                searches.getLast().spanIndexes.add(spanIndex);
+            }
+        }
+    }
+
+    private boolean searchPart(PartSearch search) {
+        if (remainingEntryCount.get() < 0) {
+            return false;
+        }
+        PartDirectory directory = search.part.loadDirectory(storage);
+        long entriesPerLeaf = search.part.getDescriptor().getEntryCount() / directory.getLeafCount();
+        Map<Integer, IntArrayList> spanIndexesByLeaf = new LinkedHashMap<>();
+        long enclosedLeafCount = 0;
+        for (int spanIndex : search.spanIndexes) {
+            int firstLeaf = directory.findFirstLeaf(spans.get(spanIndex));
+            int lastLeaf = directory.findLastLeaf(spans.get(spanIndex));
+            enclosedLeafCount += Math.max(0, lastLeaf - firstLeaf - 1);
+            for (int leafIndex = firstLeaf; leafIndex <= lastLeaf; leafIndex++) {
+                spanIndexesByLeaf
+                        .computeIfAbsent(leafIndex, _ -> new IntArrayList())
+                        .add(spanIndex);
+            }
+        }
+        // A wide span is rejected before its leaves are fetched.
+        long prepaidCount = enclosedLeafCount * entriesPerLeaf;
+        remainingEntryCount.addAndGet(-prepaidCount);
+        for (List<Integer> leafIndexes : Iterables.partition(spanIndexesByLeaf.keySet(), MAX_READ_LEAF_COUNT)) {
+            if (remainingEntryCount.get() < 0) {
+                return false;
+            }
+            List<LeafCursor> leaves =
+                    search.part.readLeaves(storage, Lists.transform(leafIndexes, directory::getLeafRange), false);
+            for (int index = 0; index < leaves.size(); index++) {
+                prepaidCount -= searchLeaf(
+                        leaves.get(index), Objects.requireNonNull(spanIndexesByLeaf.get(leafIndexes.get(index))));
+            }
+            remainingEntryCount.addAndGet(Math.min(0, prepaidCount));
+            prepaidCount = Math.max(0, prepaidCount);
+        }
+        return remainingEntryCount.get() >= 0;
+    }
+
+    /** Returns the number of matches. */
+    private synchronized int searchLeaf(LeafCursor leaf, IntArrayList spanIndexes) {
+        int matchCount = 0;
+        for (int spanIndex : spanIndexes) {
+            for (leaf.seekSpan(spans.get(spanIndex)); leaf.advanceEntry(); matchCount++) {
+                consumer.acceptMatch(spanIndex, leaf);
+            }
+        }
+        return matchCount;
+    }
+}

@@ -1,0 +1,39 @@
+package io.wharf.table.index;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.table.TableStorage;
+import io.wharf.table.proto.IndexRunRecord;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.PartWriter;
+import io.wharf.table.write.UploadScope;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Uploads the parts of one index's runs. {@code uploadListener} receives the key of each object. Thread-safe. */
+record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadListener) {
+    /** The directory and the block checksums of such a part together take about as much as a leaf. */
+    private static final long MAX_PART_BYTES = 16 << 20;
+
+    private static final int MAX_FILES_PER_PART = 4;
+
+    static IndexRunRecord.Builder startRun() {
+        return IndexRunRecord.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
+    }
+
+    /** Appends up to {@code maxPartCount} parts from the ascending {@code entries} to {@code run}, and returns whether entries remain. */
+    @CanIgnoreReturnValue
+    boolean writeParts(EntryCursor entries, int maxPartCount, IndexRunRecord.Builder run) {
+        TableStorage storage = scope.storage();
+        boolean hasMoreEntries = entries.advanceEntry();
+        while (hasMoreEntries && run.getPartsCount() < maxPartCount) {
+            PartWriter writer = new PartWriter(
+                    entries, (long) MAX_FILES_PER_PART * storage.getOptions().fileRowCount(), MAX_PART_BYTES, null);
+            ObjectReference object = storage.createObject(scope.createDataKey("index"), writer::writePart);
+            uploadListener.accept(object.getKey());
+            run.addParts(writer.getDescriptor().setObject(object));
+            hasMoreEntries = writer.hasMoreEntries();
+        }
+        return hasMoreEntries;
+    }
+}

@@ -1,0 +1,100 @@
+package io.wharf.table.index;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.wharf.table.proto.IndexRecord;
+import io.wharf.table.proto.IndexRunRecord;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One index of a table at one version. Each live row whose id is in {@code coveredIds} has its entry in one of {@code runs}. A row
+ * version never changes, so a repeated entry is harmless, and the deletion masks decide which entries count.
+ */
+public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRangeSet<Long> coveredIds) {
+    static StoredIndex createEmpty(IndexLayout layout) {
+        return new StoredIndex(layout, List.of(), ImmutableRangeSet.of());
+    }
+
+    public boolean isEmpty() {
+        return coveredIds.isEmpty();
+    }
+
+    /** Returns this index with the runs and covered ids of {@code content}, after adding {@code rowIdOffset} to their ids. */
+    StoredIndex addContent(IndexRecord content, long rowIdOffset) {
+        return new StoredIndex(
+                layout,
+                Stream.concat(
+                                runs.stream(),
+                                content.getRunsList().stream().map(run -> IndexRun.decodeRun(run, rowIdOffset)))
+                        .toList(),
+                coveredIds.union(decodeCoveredIds(content, rowIdOffset)));
+    }
+
+    static RangeSet<Long> decodeCoveredIds(IndexRecord content, long rowIdOffset) {
+        RangeSet<Long> ids = TreeRangeSet.create();
+        for (List<Long> bounds : Lists.partition(content.getCoveredIdBoundsList(), 2)) {
+            ids.add(Range.closedOpen(bounds.getFirst() + rowIdOffset, bounds.getLast() + rowIdOffset));
+        }
+        return ids;
+    }
+
+    IndexRecord encodeIndex(Function<IndexRun, IndexRunRecord.Builder> encodeRun) {
+        IndexRecord.Builder stored = IndexRecord.newBuilder().setLayoutId(layout.getId());
+        runs.forEach(run -> stored.addRuns(encodeRun.apply(run)));
+        coveredIds
+                .asRanges()
+                .forEach(range ->
+                        stored.addCoveredIdBounds(range.lowerEndpoint()).addCoveredIdBounds(range.upperEndpoint()));
+        return stored.build();
+    }
+
+    @Nullable
+    IndexRun findRun(long runId) {
+        return runs.stream().filter(run -> run.getId() == runId).findFirst().orElse(null);
+    }
+
+    public long countEntries() {
+        return runs.stream().mapToLong(IndexRun::getEntryCount).sum();
+    }
+
+    public boolean coversSegment(TableSegment segment) {
+        return coveredIds.encloses(Range.closedOpen(segment.getFirstRowId(), segment.getEndRowId()));
+    }
+
+    /** Returns, in order, the segments with live rows that the runs do not answer for, in time that depends on their number. */
+    public List<TableSegment> listUncoveredSegments(SegmentTree tree) {
+        List<TableSegment> segments = new ArrayList<>();
+        long startId = 0;
+        for (Range<Long> range : coveredIds.asRanges()) {
+            addSegments(tree, startId, range.lowerEndpoint(), segments);
+            startId = range.upperEndpoint();
+        }
+        addSegments(tree, startId, Long.MAX_VALUE, segments);
+        return segments;
+    }
+
+    List<TableSegment> listUncoveredFiles(SegmentTree tree) {
+        return listUncoveredSegments(tree).stream()
+                .filter(segment -> segment.getRows() instanceof StoredFile)
+                .toList();
+    }
+
+    private static void addSegments(SegmentTree tree, long startId, long endId, List<TableSegment> output) {
+        for (TableSegment segment : tree.listSegments(startId, endId)) {
+            if (segment.getLiveRowCount() > 0
+                    && (output.isEmpty() || output.getLast().getFirstRowId() < segment.getFirstRowId())) {
+                output.add(segment);
+            }
+        }
+    }
+}

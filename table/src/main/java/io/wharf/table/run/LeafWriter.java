@@ -1,0 +1,73 @@
+package io.wharf.table.run;
+
+import io.wharf.table.encoding.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Encodes one leaf of a part, which {@link LeafCursor} reads. */
+final class LeafWriter {
+    static final int LEAF_BYTES = 16 << 10;
+
+    /** Each entry at a multiple of this index depends on no earlier one. */
+    static final int RESTART_INTERVAL = 32;
+
+    /** A length of at least this is continued in a varint. */
+    static final int MAX_NIBBLE = 15;
+
+    /** The bits of a row id from this one select its space, and the id is stored as a difference within the space. */
+    static final int SPACE_SHIFT = 61;
+
+    static final int SPACE_BITS = 2;
+
+    /** The lengths, the row id and a restart offset. */
+    private static final int MAX_ENTRY_OVERHEAD_BYTES = 5 + 10 + Short.BYTES;
+
+    private final ByteWriter entries = new ByteWriter(LEAF_BYTES);
+    private final IntArrayList restartOffsets = new IntArrayList();
+    private final long[] previousIds = new long[1 << SPACE_BITS];
+    private int entryCount;
+
+    /** Adds the entry of {@code source}, whose key has {@code commonLength} bytes of the previous one, unless the leaf is full. */
+    boolean tryAddEntry(EntryCursor source, int commonLength) {
+        boolean restarts = entryCount % RESTART_INTERVAL == 0;
+        int sharedLength = restarts ? 0 : commonLength;
+        int suffixLength = source.getKeyLength() - sharedLength;
+        if (getSizeBytes() + suffixLength + MAX_ENTRY_OVERHEAD_BYTES > LEAF_BYTES) {
+            return false;
+        }
+        if (restarts) {
+            restartOffsets.add(entries.getSize());
+            Arrays.fill(previousIds, 0);
+        }
+        entries.writeByte(Math.min(sharedLength, MAX_NIBBLE) << 4 | Math.min(suffixLength, MAX_NIBBLE));
+        if (sharedLength >= MAX_NIBBLE) {
+            entries.writeVarint(sharedLength - MAX_NIBBLE);
+        }
+        if (suffixLength >= MAX_NIBBLE) {
+            entries.writeVarint(suffixLength - MAX_NIBBLE);
+        }
+        entries.reserveBytes(suffixLength).put(source.getKey(), sharedLength, suffixLength);
+        int space = (int) (source.getRowId() >>> SPACE_SHIFT);
+        long difference = (source.getRowId() & ~(-1L << SPACE_SHIFT)) - previousIds[space];
+        previousIds[space] += difference;
+        entries.writeVarint(((difference << 1) ^ (difference >> 63)) << SPACE_BITS | space);
+        entryCount++;
+        return true;
+    }
+
+    int getSizeBytes() {
+        return Short.BYTES * (1 + restartOffsets.size()) + entries.getSize();
+    }
+
+    /** Returns the leaf, padded with zeros to {@link #LEAF_BYTES}. */
+    byte[] finishLeaf() {
+        ByteBuffer leaf = ByteBuffer.allocate(LEAF_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        leaf.putShort((short) entryCount);
+        restartOffsets.forEach((int offset) -> leaf.putShort((short) offset));
+        byte[] bytes = new byte[LEAF_BYTES];
+        leaf.put(entries.getContent()).get(0, bytes);
+        return bytes;
+    }
+}

@@ -1,0 +1,5 @@
+/** The format of an index part: a sorted sequence of keys and row ids. See docs/formats.md. */
+@NullMarked
+package io.wharf.table.run;
+
+import org.jspecify.annotations.NullMarked;

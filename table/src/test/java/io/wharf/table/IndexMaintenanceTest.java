@@ -1,0 +1,183 @@
+package io.wharf.table;
+
+import static io.wharf.table.TestDatabase.TABLE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.IndexDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.table.index.IndexLayout;
+import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.index.IndexReader;
+import io.wharf.table.index.IndexSize;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.run.EntryBuffer;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.state.ChangeCheck;
+import io.wharf.table.state.Checkpoint;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Changes;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IndexMaintenanceTest {
+    private static final TableDefinition PLAIN_TABLE = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+    private static final TableDefinition INDEXED_TABLE = PLAIN_TABLE.withIndexes(List.of(new IndexDefinition(
+            "t_v", "btree", List.of(new IndexDefinition.Key(1, null, "", false, false)), List.of(), null, List.of(1))));
+    private static final long LAYOUT_ID =
+            IndexLayout.listLayouts(INDEXED_TABLE).getLast().getId();
+
+    private TestDatabase database;
+    private long nextKey;
+
+    @BeforeEach
+    void createTable(@TempDir Path directory) {
+        database = new TestDatabase(
+                new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 10, 3, 5));
+        database.createTable(PLAIN_TABLE);
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    /** Runs of every release are found by this id. */
+    @Test
+    void keepsTheIdOfALayout() {
+        assertThat(LAYOUT_ID).isEqualTo(923614132793930375L);
+    }
+
+    @Test
+    void writesTheEarlierFormatsUntilAnIndexHasRuns() {
+        assertThat(insertRows(new Random(0), 50).getFormatVersion()).isEqualTo(3);
+        assertThat(database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)))
+                        .getFormatVersion())
+                .isEqualTo(3);
+        assertThat(Checkpoint.write(database.head, null).getRoot().getFormatVersion())
+                .isEqualTo(2);
+
+        assertThat(insertRows(new Random(0), 50).getFormatVersion()).isEqualTo(4);
+        assertThat(Checkpoint.write(database.head, null).getRoot().getFormatVersion())
+                .isEqualTo(3);
+    }
+
+    /** Steps are prepared on old versions and committed in any order, as when several nodes maintain one index. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsEveryLiveRowThroughConcurrentSteps(long seed) {
+        Random random = new Random(seed);
+        insertRows(random, 1200);
+        insertRows(random, 1200);
+        insertRows(random, 1200);
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
+        List<TransactionChanges> pendingCommits = new ArrayList<>();
+        Checkpoint checkpoint = null;
+        boolean hasResumedMerge = false;
+        boolean hasChunkedRun = false;
+        for (int round = 0; round < 250; round++) {
+            IndexMaintenance indexes = new IndexMaintenance(database.head, TABLE_ID);
+            switch (random.nextInt(12)) {
+                case 0 -> insertRows(random, 1 + random.nextInt(30));
+                case 1 ->
+                    database.commitWorkspace(TestDatabase.deleteKeys(
+                            database.beginTransaction(),
+                            random.longs(20, 0, nextKey).distinct()));
+                case 2 -> pendingCommits.add(round > 230 ? indexes.rebuildIndex(LAYOUT_ID) : database.prepareFlush());
+                case 3 -> {
+                    checkpoint = Checkpoint.write(database.head, checkpoint);
+                    DatabaseState restored =
+                            Checkpoint.readState(database.storage, TestDatabase.PREFIX, checkpoint.getRoot());
+                    assertThat(restored.listObjects()).isEqualTo(database.head.listObjects());
+                    database.head = restored;
+                    hasChunkedRun |= Checkpoint.listChunks(checkpoint.getRoot()).size()
+                            > checkpoint.getRoot().getRelations(0).getChunksCount();
+                }
+                default ->
+                    indexes.findNextStep(LAYOUT_ID, IndexMaintenance.BuildOrder.OLDEST_FIRST)
+                            .ifPresent(step -> pendingCommits.add(step.get()));
+            }
+            while (!pendingCommits.isEmpty() && random.nextInt(3) > 0) {
+                TransactionChanges changes = pendingCommits.remove(random.nextInt(pendingCommits.size()));
+                if (database.head.checkChanges(changes) instanceof ChangeCheck.Valid) {
+                    database.commitChanges(changes);
+                    hasResumedMerge |= changes.getIndexEditsList().stream()
+                            .flatMap(edit -> edit.getAdditions().getRunsList().stream())
+                            .anyMatch(run -> run.getFirstPartNumber() > 0);
+                    assertIndexHasCoveredRows();
+                }
+            }
+        }
+        assertThat(hasResumedMerge).isTrue();
+        assertThat(hasChunkedRun).isTrue();
+    }
+
+    @Test
+    void dropsTheEntriesOfDeletedRows() {
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
+        insertRows(new Random(0), 100);
+        database.commitWorkspace(TestDatabase.deleteKeys(database.beginTransaction(), LongStream.range(0, 70)));
+        database.commitChanges(Changes.rewriteSegments(
+                database.head, TABLE_ID, database.head.getTable(TABLE_ID).getSegments()));
+
+        database.commitChanges(new IndexMaintenance(database.head, TABLE_ID)
+                .findNextStep(LAYOUT_ID, IndexMaintenance.BuildOrder.OLDEST_FIRST)
+                .orElseThrow()
+                .get());
+
+        assertThat(IndexSize.measureIndexes(database.head.getTable(TABLE_ID))
+                        .getLast()
+                        .entryCount())
+                .isEqualTo(30);
+        assertIndexHasCoveredRows();
+    }
+
+    @CanIgnoreReturnValue
+    private TransactionChanges insertRows(Random random, int rowCount) {
+        RowBatch rows = RowBatch.of(
+                PLAIN_TABLE.getColumnTypes(),
+                LongStream.range(nextKey, nextKey + rowCount)
+                        .mapToObj(key -> List.of(key, random.nextLong(60)))
+                        .toList());
+        nextKey += rowCount;
+        return database.commitWorkspace(TestDatabase.insertRows(database.beginTransaction(), rows));
+    }
+
+    private void assertIndexHasCoveredRows() {
+        IndexReader reader = IndexReader.tryOpenIndex(database.head, TABLE_ID, LAYOUT_ID);
+        if (reader == null) {
+            return;
+        }
+        Set<Segment> uncovered = Set.copyOf(reader.listUncoveredSegments());
+        Map<Long, Object> expectedValues = new HashMap<>();
+        database.scanTable(database.head).forEach((address, row) -> {
+            if (!uncovered.contains(database.head.getTable(TABLE_ID).getSegment(address))) {
+                expectedValues.put(address, row.getLast());
+            }
+        });
+        EntryBuffer rows = reader.findRows(List.of(KeySpan.ALL), Long.MAX_VALUE);
+        ColumnVector decoded = rows.decodeField(0, SqlType.BIGINT, Indexes.createRange(0, rows.size()));
+        Map<Long, Object> values = new HashMap<>();
+        IntStream.range(0, rows.size()).forEach(index -> values.put(rows.getRowId(index), decoded.getValue(index)));
+        assertThat(values).isEqualTo(expectedValues);
+    }
+}
