@@ -7,6 +7,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
@@ -26,11 +28,18 @@ public final class WriteBack {
     private static final Executor EXECUTOR = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("write-back").daemon().factory());
 
+    private static final Set<Path> QUEUED_PATHS = ConcurrentHashMap.newKeySet();
+
     private WriteBack() {}
 
-    /** Queues the complete file at {@code path}. The caller may delete it at any time, and a failed write does. */
+    /** Queues the file at {@code path}. The caller may delete it at any time, and a failed write does. */
     public static void scheduleFile(Path path) {
-        EXECUTOR.execute(() -> writeFile(path));
+        if (QUEUED_PATHS.add(path)) {
+            EXECUTOR.execute(() -> {
+                QUEUED_PATHS.remove(path);
+                writeFile(path);
+            });
+        }
     }
 
     private static void writeFile(Path path) {

@@ -89,25 +89,6 @@ public final class DuckDbConnection implements AutoCloseable {
         };
     }
 
-    /**
-     * Like {@link #query}, for rows that go to a {@link DuckDbRelation} of {@code types} without being copied. Closing the
-     * source closes this connection.
-     */
-    public ChunkSource queryChunks(String sql, List<SqlType> types) {
-        QueryResult result = startQuery(sql, types, new byte[0][], _ -> {});
-        return new ChunkSource() {
-            @Override
-            public boolean fillChunk(OutputChunk chunk) {
-                return result.fetchChunk(chunk::referenceChunk);
-            }
-
-            @Override
-            public void close() {
-                DuckDbConnection.this.close();
-            }
-        };
-    }
-
     /** Appends rows to the table named {@code table}, whose columns are those of {@code rows}. */
     public void appendRows(String table, RowBatch rows) {
         List<SqlType> types = rows.columns().stream().map(ColumnVector::getType).toList();

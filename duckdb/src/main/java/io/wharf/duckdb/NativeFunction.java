@@ -110,8 +110,7 @@ enum NativeFunction {
 
     VECTOR_ENSURE_VALIDITY_WRITABLE,
     VECTOR_GET_DATA,
-    VECTOR_GET_VALIDITY,
-    VECTOR_REFERENCE_VECTOR;
+    VECTOR_GET_VALIDITY;
 
     /** The row capacity of a data chunk: DuckDB's {@code STANDARD_VECTOR_SIZE}. */
     static final int CHUNK_CAPACITY = 2048;

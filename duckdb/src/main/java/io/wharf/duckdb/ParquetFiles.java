@@ -6,7 +6,6 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -14,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads data files in an instance's allowed directories. Thread-safe. */
+/** Reads data files with DuckDB. Thread-safe. */
 public final class ParquetFiles {
     /** The version of the column layout of new files. Version 1 added the field {@code excess}, and 2 added short decimals. */
     public static final int LAYOUT_VERSION = 2;
@@ -56,7 +55,8 @@ public final class ParquetFiles {
     }
 
     /** Reads the named columns of all rows, in order, from a file of any layout version. */
-    public RowStream readColumns(Path file, List<String> columnNames, List<SqlType> types) {
+    public RowStream readColumns(
+            long sizeBytes, VirtualFile.Content content, List<String> columnNames, List<SqlType> types) {
         String columns = formatColumns(
                 types.size(),
                 index -> "CAST("
@@ -64,9 +64,10 @@ public final class ParquetFiles {
                                 "r." + DuckDbTypes.quoteIdentifier(columnNames.get(index)), types.get(index), 0)
                         + " AS " + DuckDbTypes.formatType(types.get(index)) + ")");
         DuckDbConnection connection = instance.connect();
+        VirtualFile file = new VirtualFile(VirtualFile.allocatePath(), sizeBytes, content);
         try {
             RowStream rows = connection.query(
-                    "SELECT " + columns + " FROM read_parquet(" + DuckDbSettings.quotePath(file)
+                    "SELECT " + columns + " FROM read_parquet(" + DuckDbTypes.quoteString(file.getPath())
                             + ", hive_partitioning = false) r",
                     types);
             return new RowStream() {
@@ -77,10 +78,13 @@ public final class ParquetFiles {
 
                 @Override
                 public void close() {
-                    connection.close();
+                    try (file) {
+                        connection.close();
+                    }
                 }
             };
         } catch (RuntimeException exception) {
+            file.close();
             connection.close();
             throw exception;
         }

@@ -22,7 +22,6 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -108,15 +107,10 @@ final class QueryResult implements RowStream {
         }
     }
 
-    /** Passes the next {@code duckdb_data_chunk} to {@code consumer}, or returns false. A failure closes the result. */
-    boolean fetchChunk(LongConsumer consumer) {
-        return consumeRows(chunk -> {
-            consumer.accept(chunk);
-            return (int) DATA_CHUNK_GET_SIZE.call(chunk);
-        });
-    }
-
-    /** As {@link #fetchChunk}, but {@code consumer} returns a row count, and gets the same chunk until it has consumed all rows. */
+    /**
+     * Passes the next {@code duckdb_data_chunk} to {@code consumer}, or returns false. The consumer returns a row count, and gets
+     * the same chunk until it has consumed all rows. A failure closes the result.
+     */
     private boolean consumeRows(LongToIntFunction consumer) {
         try {
             if (currentChunk == 0) {

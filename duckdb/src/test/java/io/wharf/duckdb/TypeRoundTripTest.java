@@ -9,8 +9,10 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,7 +136,7 @@ class TypeRoundTripTest {
     }
 
     @Test
-    void readsNumericsOfLayoutVersionZero() {
+    void readsNumericsOfLayoutVersionZero() throws IOException {
         Path file = directory.resolve("version0.parquet");
         try (DuckDbConnection connection = instance.connect()) {
             connection.execute(
@@ -142,8 +144,13 @@ class TypeRoundTripTest {
                             + "scale := 200::UTINYINT)), (NULL)) v (n)) TO " + DuckDbSettings.quotePath(file));
         }
         BigDecimal expected = new BigDecimal("-1.5").setScale(200);
+        byte[] content = Files.readAllBytes(file);
         RowBatch rows = new ParquetFiles(instance)
-                .readColumns(file, List.of("c1", "c2"), List.of(SqlType.NUMERIC, SqlType.createArray(SqlType.NUMERIC)))
+                .readColumns(
+                        content.length,
+                        (offset, target) -> target.put(0, content, (int) offset, target.limit()),
+                        List.of("c1", "c2"),
+                        List.of(SqlType.NUMERIC, SqlType.createArray(SqlType.NUMERIC)))
                 .readAllBatches()
                 .getFirst();
         assertThat(rows.getColumn(0).getValue(0)).isEqualTo(expected);

@@ -219,7 +219,7 @@ final class TestCluster implements AutoCloseable {
         closer.register(commitService::close);
         GeneralExecutor general = new GeneralExecutor(
                 storage.getFileCache(),
-                GeneralExecutorSettings.createDefault(fileDirectory, directory.resolve("spill"), 2, MEMORY_BYTES));
+                GeneralExecutorSettings.createDefault(directory.resolve("spill"), 2, MEMORY_BYTES));
         closer.register(general::close);
         LocalExecutor executor = new LocalExecutor(
                 general,

@@ -12,15 +12,15 @@ import io.wharf.common.memory.MemoryUse;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.cache.BlockCache;
 import io.wharf.table.cache.DeleteFileCache;
-import io.wharf.table.cache.DownloadPolicy;
-import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.cache.MappedIndexes;
 import io.wharf.table.cache.NewestFiles;
 import io.wharf.table.cache.ObjectReader;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.cache.ObjectTransfers;
 import io.wharf.table.cache.ParquetFileCache;
-import io.wharf.table.cache.RangeCache;
+import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.proto.ObjectReference;
@@ -33,12 +33,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -90,12 +88,11 @@ public final class TableStorage implements AutoCloseable {
     private final Options options;
     private final ObjectTransfers transfers;
     private final ParquetFiles parquetFiles;
-    private final LocalObjectCache objectCache;
-    private final RangeCache rangeCache;
-    private final DownloadPolicy downloadPolicy;
+    private final BlockCache blockCache;
+    private final MappedIndexes mappedIndexes;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
-    private final DataFileCache fileCache = new ParquetFileCache(this);
+    private final DataFileCache fileCache;
     private final WorkerPool computeWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
     private final SharedKeyFilters keyFilters =
@@ -113,16 +110,15 @@ public final class TableStorage implements AutoCloseable {
         this(store, duckDb, options, ClusterFormat.createLatest());
     }
 
-    /** {@code duckDb} must allow access to the directory of {@code options}. The caller closes it and the store. */
+    /** The caller closes {@code store} and {@code duckDb}. */
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options, ClusterFormat clusterFormat) {
         this.clusterFormat = clusterFormat;
         this.options = options;
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
-        objectCache = new LocalObjectCache(getObjectDirectory(options.directory), options.cacheCapacityBytes);
-        rangeCache =
-                new RangeCache(transfers, Math.min(options.cacheCapacityBytes, MemoryUse.RANGE_CACHE.getLimitBytes()));
-        downloadPolicy = new DownloadPolicy(objectCache, options.cacheCapacityBytes, transferWorkers);
+        blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);
+        mappedIndexes = new MappedIndexes(blockCache, transfers, transferWorkers);
+        fileCache = new ParquetFileCache(this);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
         encodingMemory = new MemoryLimiter(options.writeBufferBytes / 2);
         writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
@@ -142,44 +138,41 @@ public final class TableStorage implements AutoCloseable {
     }
 
     public ObjectReader getObjectReader() {
-        return rangeCache;
+        return blockCache;
     }
 
     public DataFileCache getFileCache() {
         return fileCache;
     }
 
-    /** Returns the size of the cached files and key indexes. */
+    /** Returns the size of the cached blocks. */
     public long getCacheSizeBytes() {
-        return objectCache.getSizeBytes();
+        return blockCache.getSizeBytes();
     }
 
-    /** Evicts the cached files of the objects that storage no longer has, so that erased values leave this node's disk. */
+    public ReadStatistics getReadStatistics() {
+        return transfers.getStatistics();
+    }
+
+    /** See {@link BlockCache#evictDeletedObjects}. */
     public void evictDeletedObjects() {
-        // A key index or Bloom filter that was derived from an object has the object's key and a suffix.
-        TreeMap<String, List<String>> cacheKeysByObject = objectCache.listKeys().stream()
-                .collect(Collectors.groupingBy(
-                        key -> key.replaceFirst("(?s)[#\\[].*", ""), TreeMap::new, Collectors.toList()));
-        for (String objectKey : transfers.listAbsentKeys(cacheKeysByObject.navigableKeySet())) {
-            cacheKeysByObject.getOrDefault(objectKey, List.of()).forEach(key -> objectCache.evictObject(key, true));
-        }
+        blockCache.evictDeletedObjects();
     }
 
     /** Returns whether the cache's disk accepts a file of the size of a typical flush. */
     public boolean canCreateObjects() {
         String key = "write-probe-" + UUID.randomUUID();
         try {
-            objectCache
-                    .openObject(key, path -> {
-                        try (OutputStream output = Files.newOutputStream(path)) {
-                            byte[] block = new byte[ObjectTrailer.MIN_OBJECT_BYTES];
-                            for (int offset = 0; offset < WRITE_PROBE_BYTES; offset += block.length) {
-                                output.write(block);
-                            }
-                        }
-                    })
-                    .close();
-            objectCache.evictObject(key);
+            var _ = blockCache.createObject(path -> {
+                try (OutputStream output = Files.newOutputStream(path)) {
+                    byte[] block = new byte[ObjectTrailer.MIN_OBJECT_BYTES];
+                    for (int offset = 0; offset < WRITE_PROBE_BYTES; offset += block.length) {
+                        output.write(block);
+                    }
+                }
+                return ObjectReference.newBuilder().setKey(key).build();
+            });
+            blockCache.evictObject(key);
             return true;
         } catch (WharfException _) {
             return false;
@@ -211,6 +204,7 @@ public final class TableStorage implements AutoCloseable {
         transferWorkers.close();
         indexReaders.close();
         keyFilterWorker.close();
+        blockCache.close();
     }
 
     public ClusterFormat getClusterFormat() {
@@ -229,8 +223,8 @@ public final class TableStorage implements AutoCloseable {
         return parquetFiles;
     }
 
-    public LocalObjectCache getObjectCache() {
-        return objectCache;
+    public BlockCache getBlockCache() {
+        return blockCache;
     }
 
     public WorkerPool getComputeWorkers() {
@@ -257,58 +251,17 @@ public final class TableStorage implements AutoCloseable {
         });
     }
 
-    public RangeCache getRangeCache() {
-        return rangeCache;
-    }
-
-    public DownloadPolicy getDownloadPolicy() {
-        return downloadPolicy;
-    }
-
-    /** A download continues if the caller's statement is cancelled, since other statements may wait for it. */
-    public LocalObjectCache.Pin openObject(ObjectReference object) {
-        return objectCache.isLoaded(object.getKey())
-                ? downloadObject(object)
-                : Cancellation.callCancellably(() -> downloadObject(object), LocalObjectCache.Pin::close);
-    }
-
-    private LocalObjectCache.Pin downloadObject(ObjectReference object) {
-        return objectCache.downloadObject(object.getKey(), object.getSizeBytes(), new LocalObjectCache.Loader() {
-            @Override
-            public void writeFile(Path path) {
-                transfers.downloadFile(object, path);
-            }
-
-            @Override
-            public boolean verifyFile(Path path) {
-                return ObjectTransfers.isCopy(object, path);
-            }
-
-            @Override
-            public ObjectReference describeContent() {
-                return object;
-            }
-        });
+    public MappedIndexes getMappedIndexes() {
+        return mappedIndexes;
     }
 
     /** Creates an object in the cache with {@code writer}, and uploads it. */
     public ObjectReference createObject(String key, ContentWriter writer) {
-        ObjectReference.Builder object = ObjectReference.newBuilder();
-        LocalObjectCache.Loader loader = new LocalObjectCache.Loader() {
-            @Override
-            public void writeFile(Path path) throws IOException {
-                object.mergeFrom(writeObject(key, path, writer));
-            }
-
-            @Override
-            public ObjectReference describeContent() {
-                return object.build();
-            }
-        };
-        try (LocalObjectCache.Pin pin = objectCache.openObject(key, loader)) {
-            transfers.uploadFile(object.build(), pin.getPath());
-            return object.build();
-        }
+        return blockCache.createObject(path -> {
+            ObjectReference object = writeObject(key, path, writer);
+            transfers.uploadFile(object, path);
+            return object;
+        });
     }
 
     /** The checksum is that of the bytes in memory, so damage to the file cannot get a valid one. */

@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
+import io.wharf.table.cache.ReadStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,7 +29,7 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> submitTask(Supplier<T> task) {
-        return CompletableFuture.supplyAsync(task, executor);
+        return CompletableFuture.supplyAsync(ReadStatistics.propagateScope(task), executor);
     }
 
     /** Applies {@code function} to each input in parallel. A single input is handled by the calling thread. */

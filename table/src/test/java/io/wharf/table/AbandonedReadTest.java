@@ -9,14 +9,18 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.cache.BlockCache;
 import io.wharf.table.cache.ObjectTransfers;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Statements that time out leave a bounded amount of work behind. */
 class AbandonedReadTest {
@@ -24,20 +28,23 @@ class AbandonedReadTest {
     private final AtomicInteger readCount = new AtomicInteger();
 
     @Test
-    void limitsRunningRangeReads() {
+    void limitsRunningRangeReads(@TempDir Path directory) {
+        ByteString content = ByteString.copyFromUtf8("content");
         ObjectTransfers transfers = new ObjectTransfers(Reflection.newProxy(ObjectStore.class, (_, _, _) -> {
             readCount.incrementAndGet();
             release.join();
-            return Optional.of(List.of());
+            return Optional.of(List.of(content));
         }));
-        Supplier<?> read =
-                () -> transfers.downloadRanges(ObjectTransfers.describeBytes("key", ByteString.EMPTY), List.of());
-        for (int count = 0; count < 50; count++) {
-            expectTimeout(read);
+        try (BlockCache cache = new BlockCache(transfers, directory, 0)) {
+            Supplier<?> read = () -> cache.readRanges(
+                    ObjectTransfers.describeBytes(UUID.randomUUID().toString(), content), List.of());
+            for (int count = 0; count < 50; count++) {
+                expectTimeout(read);
+            }
+            release.complete(true);
+            assertThat(readCount).hasValueLessThanOrEqualTo(16);
+            assertThat(new Cancellation().runWithCancellableWaits(read)).isEqualTo(List.of());
         }
-        release.complete(true);
-        assertThat(readCount).hasValueLessThanOrEqualTo(16);
-        assertThat(new Cancellation().runWithCancellableWaits(read)).isEqualTo(List.of());
     }
 
     @Test

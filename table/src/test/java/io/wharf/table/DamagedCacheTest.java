@@ -3,13 +3,14 @@ package io.wharf.table;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.common.io.MoreFiles;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.store.InMemoryObjectStore;
-import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.write.Changes;
 import java.io.IOException;
@@ -83,6 +84,7 @@ class DamagedCacheTest {
         } else {
             damageFile(getCachedPath(file));
         }
+        assertRows(List.copyOf(database.scanTable(database.head).values()));
         assertThat(getCachedPath(file)).hasBinaryContent(expectedBytes);
     }
 
@@ -91,10 +93,7 @@ class DamagedCacheTest {
         StoredFile file = loadFile(5000);
         RowBatch keys = RowBatch.of(List.of(SqlType.BIGINT), expectedRows);
         long[] expectedAddresses = database.head.getTable(TABLE_ID).findKeys(keys);
-        try (LocalObjectCache.Pin pin =
-                database.storage.openObject(file.getDescriptor().getKeyIndex().getObject())) {
-            damageFile(pin.getPath());
-        }
+        damageFile(getCachedPath(file.getDescriptor().getKeyIndex().getObject()));
         // The file of a mapped index is checked at most every 100 ms.
         Thread.sleep(150);
         assertThat(database.head.getTable(TABLE_ID).findKeys(keys)).isEqualTo(expectedAddresses);
@@ -125,10 +124,14 @@ class DamagedCacheTest {
                 database.head.getTable(TABLE_ID).getSegments().getFirst().data();
     }
 
-    private Path getCachedPath(DataFile file) {
-        try (DataFileCache.LocalFile localFile = database.storage.getFileCache().openFile(file)) {
-            return localFile.getPath();
-        }
+    private Path getCachedPath(StoredFile file) throws IOException {
+        return getCachedPath(file.getDescriptor().getObject());
+    }
+
+    private Path getCachedPath(ObjectReference object) throws IOException {
+        return MoreFiles.listFiles(objectDirectory).stream()
+                .filter(path -> path.getFileName().toString().startsWith(object.getSizeBytes() + "."))
+                .collect(MoreCollectors.onlyElement());
     }
 
     private static void damageFile(Path path) throws IOException {

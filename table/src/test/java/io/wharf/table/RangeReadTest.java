@@ -39,11 +39,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node transfers from the store to look up keys and rows in files that it has not cached. */
 @Tag("slow")
@@ -79,7 +77,7 @@ class RangeReadTest {
     private final AtomicLong rangeBytes = new AtomicLong();
     private KeyKind keyKind = KeyKind.SERIAL;
     private int valueLength = 16;
-    private boolean storeVerifiesRanges;
+
     private TestDatabase writer;
 
     @BeforeEach
@@ -154,10 +152,8 @@ class RangeReadTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void fileWithoutTrailerIsReadByRangeOnlyIfTheStoreVerifies(boolean verifiesRanges) {
-        storeVerifiesRanges = verifiesRanges;
+    @Test
+    void fileWithoutTrailerIsVerifiedWhole() {
         loadFiles(1, FILE_ROW_COUNT);
         try (TestDatabase reader = startReader(1_000_000)) {
             DataFileDescriptor.Builder descriptor = getFirstFile(reader).getDescriptor().toBuilder();
@@ -175,7 +171,7 @@ class RangeReadTest {
                                     new int[] {125_000})
                             .getRow(0))
                     .isEqualTo(createRows(LongStream.of(125_000)).getRow(0));
-            assertThat(downloadCount).hasValue(verifiesRanges ? 0 : 1);
+            assertThat(rangeBytes).hasValueGreaterThanOrEqualTo(file.getSizeBytes());
         }
     }
 
@@ -217,21 +213,21 @@ class RangeReadTest {
                 assertFails(SqlState.SNAPSHOT_TOO_OLD, () -> assertSameRows(reader, new int[] {0}));
                 store.putObject(object.getKey(), content);
                 assertSameRows(reader, new int[] {0});
+                // The next reader would find the intact blocks on disk.
+                reader.storage.getBlockCache().evictObject(object.getKey());
             }
         }
     }
 
     @Test
-    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void recurringLookupsDownloadAFileThatFits() {
+    void recurringLookupsFetchTheirPagesOnce() {
         loadFiles(1, FILE_ROW_COUNT);
         try (TestDatabase reader = startReader(LARGE_CACHE_BYTES)) {
             assertSameRows(reader, new int[] {7});
+            assertThat(rangeBytes.getAndSet(0)).isBetween(1L, 200_000L);
+            assertSameRows(reader, new int[] {8});
+            assertThat(rangeBytes).hasValue(0);
             assertThat(downloadCount).hasValue(0);
-            while (!reader.storage.getFileCache().isCached(getFirstFile(reader))) {
-                assertSameRows(reader, new int[] {7});
-            }
-            assertThat(downloadCount).hasValue(1);
         }
     }
 
@@ -258,7 +254,7 @@ class RangeReadTest {
     private int countDownloadsOfScan() {
         try (TestDatabase reader = startReader(LARGE_CACHE_BYTES)) {
             assertThat(reader.scanTable(reader.head)).isEqualTo(writer.scanTable(writer.head));
-            return downloadCount.getAndSet(0);
+            return (int) reader.storage.getReadStatistics().getRequestCount();
         }
     }
 
@@ -294,7 +290,7 @@ class RangeReadTest {
             } else if (method.getName().equals("getRanges")) {
                 ((List<?>) arguments[1]).forEach(range -> rangeBytes.addAndGet(((ObjectStore.Range) range).length()));
             }
-            return method.getName().equals("verifiesRanges") ? storeVerifiesRanges : method.invoke(store, arguments);
+            return method.invoke(store, arguments);
         });
         TestDatabase reader = new TestDatabase(
                 countingStore, TableStorage.Options.createDefault(directory.resolve("reader"), cacheBytes));

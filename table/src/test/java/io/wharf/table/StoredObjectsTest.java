@@ -78,23 +78,25 @@ class StoredObjectsTest {
     }
 
     @Test
-    void tableLargerThanCacheIsReadableAndPinnedFileStays() {
+    void tableLargerThanCacheIsReadable() {
         loadFiles(40);
-        try (DataFileCache.LocalFile pinned = reader.storage.getFileCache().openFile(getFirstFile(reader))) {
-            assertThat(reader.scanTable(reader.head)).hasSize(4000).isEqualTo(writer.scanTable(writer.head));
-            for (int round = 0; round < 2; round++) {
-                assertThat(reader.head
-                                .getTable(TABLE_ID)
-                                .findKeys(createRows(LongStream.range(0, 4000)).selectColumns(List.of(0))))
-                        .doesNotContain(-1L);
-            }
-            assertThat(pinned.getPath()).exists();
-            assertThat(reader.storage.getCacheSizeBytes()).isLessThanOrEqualTo(CACHE_CAPACITY_BYTES);
-            assertThat(Arrays.stream(pinned.getPath().getParent().toFile().listFiles())
-                            .mapToLong(file -> file.length())
-                            .sum())
-                    .isEqualTo(reader.storage.getCacheSizeBytes());
+
+        assertThat(reader.scanTable(reader.head)).hasSize(4000).isEqualTo(writer.scanTable(writer.head));
+        for (int round = 0; round < 2; round++) {
+            assertThat(reader.head
+                            .getTable(TABLE_ID)
+                            .findKeys(createRows(LongStream.range(0, 4000)).selectColumns(List.of(0))))
+                    .doesNotContain(-1L);
         }
+
+        assertThat(reader.storage.getCacheSizeBytes()).isLessThanOrEqualTo(CACHE_CAPACITY_BYTES);
+        assertThat(Arrays.stream(TableStorage.getObjectDirectory(
+                                        reader.storage.getOptions().directory())
+                                .toFile()
+                                .listFiles())
+                        .mapToLong(file -> file.length())
+                        .sum())
+                .isEqualTo(reader.storage.getCacheSizeBytes());
     }
 
     @ParameterizedTest
@@ -130,7 +132,7 @@ class StoredObjectsTest {
         StoredFile file = (StoredFile) getFirstFile(reader);
         KeyIndex index = file.loadKeyIndex();
         assertThat(reader.scanTable(reader.head)).hasSize(4000);
-        assertThat(reader.storage.getFileCache().isCached(file)).isFalse();
+        assertThat(reader.storage.getReadStatistics().getFetchedBytes()).isGreaterThan(CACHE_CAPACITY_BYTES);
         assertThat(file.findMappedKeyIndex()).isSameAs(index);
     }
 

@@ -39,7 +39,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
         AdmissionQueue queue = new AdmissionQueue(
                 "a heavy query",
                 1,
-                GeneralExecutorSettings.createDefault(directory, directory, 2, 1L << 30)
+                GeneralExecutorSettings.createDefault(directory, 2, 1L << 30)
                         .heavy()
                         .delayLimits(),
                 new Ticker() {

@@ -39,7 +39,9 @@ class CacheWarmingTest {
             cluster.killNode(NODE);
             Directories.deleteDirectory(cacheDirectory);
             cluster.startNode(NODE);
-            assertThat(objectDirectory.list()).as("the key index").hasSize(1);
+            assertThat(objectDirectory.list())
+                    .as("the key index, and the blocks of two columns")
+                    .containsExactlyInAnyOrder(objectNames);
             assertThat(columnDirectory.list()).hasSize(3);
             assertThat(cluster.queryLong(NODE, QUERY)).isEqualTo(1000);
         }

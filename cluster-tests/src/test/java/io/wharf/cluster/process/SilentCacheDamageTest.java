@@ -3,7 +3,6 @@ package io.wharf.cluster.process;
 import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static io.wharf.cluster.harness.TestCluster.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -60,7 +59,7 @@ class SilentCacheDamageTest {
     }
 
     @Test
-    void resultFailsAfterDamageDuringItsScan() throws Exception {
+    void resultSurvivesDamageDuringItsScan() throws Exception {
         try (Connection connection = cluster.openConnection(NODE_ID);
                 Statement statement = connection.createStatement()) {
             executeSql(connection, "SET enable_local_executor = off");
@@ -71,12 +70,11 @@ class SilentCacheDamageTest {
             statement.setFetchSize(10_000);
             try (ResultSet rows = statement.executeQuery("SELECT value FROM long_samples")) {
                 damageFiles("objects");
-                assertThatThrownBy(() -> {
-                            while (rows.next()) {
-                                assertThat(rows.getDouble(1)).isPositive();
-                            }
-                        })
-                        .hasFieldOrPropertyWithValue("SQLState", "XX001");
+                long sum = 0;
+                while (rows.next()) {
+                    sum += (long) Math.rint(rows.getDouble(1) * 1_000_000);
+                }
+                assertThat(sum).isEqualTo(expectedSum);
             }
             connection.rollback();
             assertThat(queryLong(connection, query)).isEqualTo(expectedSum);

@@ -3,6 +3,7 @@ package io.wharf.cluster.simulation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.StoredEntry;
+import io.wharf.store.ByteRanges;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreFullException;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -92,6 +94,16 @@ final class SimulatedStore implements ObjectStore {
     @Override
     public Optional<ByteString> getRange(String key, long offset, int length) {
         return sendRequest("get range of " + key, () -> store.getRange(key, offset, length));
+    }
+
+    @Override
+    public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
+        return sendRequest(
+                "get ranges of " + key,
+                () -> store.getObject(key)
+                        .map(object -> ranges.stream()
+                                .map(range -> ByteRanges.sliceContent(object.content(), range.offset(), range.length()))
+                                .toList()));
     }
 
     @Override

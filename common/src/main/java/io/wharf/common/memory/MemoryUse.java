@@ -8,7 +8,7 @@ public enum MemoryUse {
     COLUMN_CACHE(Kind.REVOCABLE, 20, "zone maps, and the decoded columns and indexes of small files"),
     SUMMARY_CACHE(Kind.REVOCABLE, 4, "summaries"),
     PLAN_CACHE(Kind.REVOCABLE, 6, "cached statements and plans"),
-    RANGE_CACHE(Kind.REVOCABLE, 3, "cached parts of files"),
+    OBJECT_METADATA(Kind.REVOCABLE, 3, "the block checksums and footers of files"),
     DELETE_FILE_CACHE(Kind.REVOCABLE, 2, "the deleted row ids of bulk commits"),
 
     MESSAGES(Kind.SESSION, 40, "large messages and unnamed statements"),
@@ -23,6 +23,8 @@ public enum MemoryUse {
     RELOADED_ROWS(Kind.SESSION, 25, "unflushed rows that were read back from disk"),
     JOIN_WINDOWS(Kind.SESSION, 12, "the source rows of key joins"),
     PAGE_READS(Kind.SESSION, 2, "pages that are being decoded"),
+    READ_AHEAD(Kind.SESSION, 4, "blocks that are being fetched ahead of scans"),
+    BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
 
     CHECKPOINT_CHUNKS(Kind.COMMIT, 10, "parts of checkpoints that are being read or written"),

@@ -55,7 +55,7 @@ class DistributedExecutorTest {
         database = new MutatingDatabase(directory, 1);
         general = new GeneralExecutor(
                 database.getFileCache(),
-                GeneralExecutorSettings.createDefault(directory, directory.resolve("general"), 4, 4L << 30));
+                GeneralExecutorSettings.createDefault(directory.resolve("general"), 4, 4L << 30));
         for (int round = 0; round < 8; round++) {
             database.insertFacts(12_000);
             database.applyRandomChange();

@@ -33,6 +33,7 @@ import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.cache.ReadStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -297,17 +298,20 @@ final class CommandExecutor {
         ExecutionContext context = run.createContext(snapshot, Map.of());
         long startNanos = System.nanoTime();
         long rowCount = 0;
+        ReadStatistics reads = new ReadStatistics();
         // The query of a write runs once for its profile and again for the write, which must not repeat a volatile
         // call.
         if (explain.analyze() && (write == null || !Plans.isVolatile(write.changes()))) {
             transaction.recordReads(plan);
-            QueryProfile profile = query.profileRun(context);
+            QueryProfile profile = reads.measureReads(() -> query.profileRun(context));
             lines.addAll(profile.lines());
             rowCount = profile.rowCount();
         } else {
             lines.addAll(query.explainPlan(context));
         }
-        if (!session.access.canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction)) {
+        boolean showsDetails =
+                session.access.canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction);
+        if (!showsDetails) {
             // The counts, and even the choice of the executor, depend on the rows that a view hides.
             lines.subList(write == null ? 0 : 1, lines.size()).clear();
             lines.addAll(PlanText.describePlan(
@@ -318,7 +322,17 @@ final class CommandExecutor {
         if (explain.analyze()) {
             if (write != null) {
                 startNanos = System.nanoTime();
-                rowCount = executeWrite(run, false).reportOutcome().rowCount();
+                rowCount = reads.measureReads(
+                        () -> executeWrite(run, false).reportOutcome().rowCount());
+            }
+            if (showsDetails && reads.getReadBytes() > 0) {
+                lines.add(String.format(
+                        Locale.ROOT,
+                        "Block Cache: %d bytes read, %d bytes fetched in %d requests, hit rate %.1f%%",
+                        reads.getReadBytes(),
+                        reads.getFetchedBytes(),
+                        reads.getRequestCount(),
+                        100 * reads.computeHitRate()));
             }
             lines.add("Rows: " + rowCount);
             lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));

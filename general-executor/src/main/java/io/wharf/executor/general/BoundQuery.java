@@ -1,6 +1,7 @@
 package io.wharf.executor.general;
 
 import io.wharf.common.Cancellation;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -24,19 +25,19 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFile;
+import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
 final class BoundQuery {
@@ -54,8 +55,9 @@ final class BoundQuery {
     private final IdentityHashMap<Plan.TableScan, List<Segment>> segmentsByScan = new IdentityHashMap<>();
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
-    private final Set<Plan.TableScan> streamedScans = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final Map<String, TableDefinition> tablesByPath = new HashMap<>();
+    private final Set<Symbol> usedSymbols = new HashSet<>();
     private final DatabaseSnapshot snapshot;
     private double rowCount;
     private boolean callsSleep;
@@ -67,8 +69,10 @@ final class BoundQuery {
         cancellation = context.cancellation();
         snapshot = context.snapshot();
         plan = TupleList.convertToJoins(new ConstantFolder(context).foldPlan(preparedPlan));
+        usedSymbols.addAll(plan.outputs());
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
+            usedSymbols.addAll(Plans.getReferencedSymbols(node));
             for (Expression expression : Plans.getExpressions(node)) {
                 readsJson |= Expressions.anyMatch(expression, BoundQuery::isJsonColumnFunction);
                 callsSleep |= Expressions.anyMatch(
@@ -127,23 +131,27 @@ final class BoundQuery {
                                 || node instanceof Plan.DistinctOn);
     }
 
-    /** Reserves the files of as many scans as the cache has room for, smallest first. The other scans are streamed. */
-    void reserveFiles(LocalFiles files) {
-        for (Plan.TableScan scan :
-                scans.stream().sorted(Comparator.comparingLong(this::countRows)).toList()) {
-            List<DataFile> dataFiles = getSegments(scan).stream()
-                    .map(Segment::data)
-                    .filter(DataFile.class::isInstance)
-                    .map(DataFile.class::cast)
-                    .toList();
-            if (!files.tryReserveFiles(dataFiles)) {
-                streamedScans.add(scan);
+    /** Returns how much the scans would fetch if they skipped no row group. */
+    long estimateMissingBytes(DataFileCache cache) {
+        long missingBytes = 0;
+        for (Plan.TableScan scan : scans) {
+            List<ColumnDefinition> columns = listReadColumns(scan);
+            for (Segment segment : getSegments(scan)) {
+                missingBytes += segment.data() instanceof DataFile file ? cache.estimateMissingBytes(file, columns) : 0;
             }
         }
+        return missingBytes;
     }
 
-    boolean hasStreamedScan() {
-        return !streamedScans.isEmpty();
+    List<Plan.TableScan> getScans() {
+        return scans;
+    }
+
+    List<ColumnDefinition> listReadColumns(Plan.TableScan scan) {
+        return IntStream.range(0, scan.columns().size())
+                .filter(index -> usedSymbols.contains(scan.columns().get(index)))
+                .mapToObj(scan.table().columns()::get)
+                .toList();
     }
 
     List<String> describeScans() {
@@ -151,7 +159,7 @@ final class BoundQuery {
                 .map(scan -> "Scan on " + scan.table().name() + ": "
                         + getSegments(scan).size() + " of "
                         + snapshot.getTable(scan.table().id()).getSegments().size() + " segments, " + countRows(scan)
-                        + " rows" + (streamedScans.contains(scan) ? ", streamed" : ""))
+                        + " rows")
                 .toList();
     }
 
@@ -160,18 +168,14 @@ final class BoundQuery {
         return tablesByPath;
     }
 
-    String printSql(QueryResources resources, LocalFiles files) {
+    String printSql(QueryResources resources) {
         PrintTarget target = new PrintTarget() {
             @Override
             public String printScan(Plan.TableScan scan, List<Symbol> symbols) {
                 ScanPrinter printer = new ScanPrinter(scan, symbols, resources);
-                return streamedScans.contains(scan)
-                        ? printer.printStreamedSegments(getSegments(scan), files.getCache())
-                        : printer.printSegments(getSegments(scan), file -> {
-                            Path path = files.getPath(file);
-                            tablesByPath.put(path.toAbsolutePath().toString(), scan.table());
-                            return path;
-                        });
+                String sql = printer.printSegments(getSegments(scan));
+                printer.getPaths().forEach(path -> tablesByPath.put(path, scan.table()));
+                return sql;
             }
 
             @Override

@@ -1,12 +1,12 @@
 package io.wharf.executor.general;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Lists;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -19,19 +19,17 @@ import io.wharf.executor.explain.DuckDbPlanText;
 import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.printer.ExactOutputs;
 import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +40,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private static final long TIMER_PERIOD_MILLIS = 100;
+    private static final int MAX_CONCURRENT_WARMED_FILES = 8;
+
+    /** A query that may fetch more would hold a permit of the light lane while it waits for the store. */
+    private static final long MAX_LIGHT_MISSING_BYTES = 32 << 20;
+
     private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
 
     private final DataFileCache fileCache;
@@ -52,12 +55,13 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             Thread.ofPlatform().name("query-timer").daemon().factory());
     private final Future<?> interruptTask;
 
-    /** The ids of the tables whose new files {@link #warmFiles} downloads. */
-    private final Set<Long> recentTableIds = Collections.newSetFromMap(Caffeine.newBuilder()
+    private record TableColumn(long tableId, int columnId) {}
+
+    /** The columns that {@link #warmFiles} fetches. */
+    private final Cache<TableColumn, Boolean> recentColumns = Caffeine.newBuilder()
             .expireAfterWrite(Duration.ofMinutes(10))
             .executor(Runnable::run)
-            .<Long, Boolean>build()
-            .asMap());
+            .build();
 
     public GeneralExecutor(DataFileCache fileCache, GeneralExecutorSettings settings) {
         this.fileCache = fileCache;
@@ -87,23 +91,18 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
-                Plans.forEachNode(plan, node -> {
-                    if (node instanceof Plan.TableScan scan) {
-                        recentTableIds.add(scan.table().id());
-                    }
-                });
-                RowStream rows =
-                        startQuery(new BoundQuery(outputs.getPlan(), context), "", types, context.cancellation());
+                BoundQuery query = new BoundQuery(outputs.getPlan(), context);
+                for (Plan.TableScan scan : query.getScans()) {
+                    query.listReadColumns(scan)
+                            .forEach(column -> recentColumns.put(
+                                    new TableColumn(scan.table().id(), column.id()), true));
+                }
+                RowStream rows = startQuery(query, "", types, context.cancellation());
                 return new RowStream() {
                     @Override
                     public @Nullable RowBatch readBatch() {
-                        try {
-                            RowBatch batch = rows.readBatch();
-                            return batch == null ? null : outputs.restoreBatch(batch);
-                        } catch (WharfException failure) {
-                            reportCacheDamage(failure);
-                            throw failure;
-                        }
+                        RowBatch batch = rows.readBatch();
+                        return batch == null ? null : outputs.restoreBatch(batch);
                     }
 
                     @Override
@@ -122,9 +121,6 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             public List<String> explainPlan(ExecutionContext context) {
                 BoundQuery query = new BoundQuery(outputs.getPlan(), context);
 
-                try (LocalFiles files = new LocalFiles(fileCache)) {
-                    query.reserveFiles(files);
-                }
                 List<String> lines = new ArrayList<>(PlanText.describePlan(describeLane(query), plan, _ -> ""));
                 lines.addAll(1, query.describeScans());
                 return lines;
@@ -149,14 +145,16 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
 
     @Override
     public void warmFiles(TableDefinition table, List<DataFile> files) {
-        if (!recentTableIds.contains(table.id())) {
-            return;
-        }
-        for (List<DataFile> batch : Lists.partition(files, LocalFiles.MAX_CONCURRENT_DOWNLOADS)) {
-            try (LocalFiles localFiles = new LocalFiles(fileCache)) {
-                localFiles.tryReserveFiles(batch);
-                localFiles.downloadFiles(new Cancellation());
-            }
+        List<ColumnDefinition> columns = table.columns().stream()
+                .filter(column -> recentColumns.getIfPresent(new TableColumn(table.id(), column.id())) != null)
+                .toList();
+        if (!columns.isEmpty()) {
+            var _ = files.stream()
+                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_WARMED_FILES, file -> {
+                        fileCache.fetchColumns(file, columns);
+                        return file;
+                    }))
+                    .toList();
         }
     }
 
@@ -175,50 +173,28 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private boolean isLight(BoundQuery query) {
         return query.estimateScanCost() <= settings.maxLightRowCount()
                 && !query.callsSleep()
-                && !query.hasStreamedScan();
+                && query.estimateMissingBytes(fileCache) <= MAX_LIGHT_MISSING_BYTES;
     }
 
-    /** A query runs once more if, before its first rows, it finds a damaged cache file or an overflow that may be in a join key. */
+    /** A query runs once more if, before its first rows, it finds an overflow that may be in a join key. */
     private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
         try {
             return startAttempt(query, prefix, types, cancellation);
         } catch (WharfException failure) {
             boolean needsGuards =
                     failure.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE && query.guardRangeKeys();
-            if (!reportCacheDamage(failure) && !needsGuards) {
+            if (!needsGuards) {
                 throw failure;
             }
             return startAttempt(query, prefix, types, cancellation);
         }
     }
 
-    /** Returns whether {@code failure} is due to a damaged file. The disk may have damaged others, so all are verified again. */
-    @CanIgnoreReturnValue
-    private boolean reportCacheDamage(WharfException failure) {
-        boolean isDamage = failure.getSqlState() == SqlState.DATA_CORRUPTED;
-        if (isDamage) {
-            fileCache.requireVerification();
-        }
-        return isDamage;
-    }
-
     private RowStream startAttempt(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
-        LocalFiles files = new LocalFiles(fileCache);
-        try {
-            query.reserveFiles(files);
-            files.downloadFiles(cancellation);
-            Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources, files);
-            ResultStream result =
-                    isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;
-            if (result == null) {
-                result = startInHeavyLane(printer, types, query.needsInputOrder(), cancellation);
-            }
-            result.addReleaseAction(files::close);
-            return result;
-        } catch (RuntimeException | Error failure) {
-            files.close();
-            throw failure;
-        }
+        Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources);
+        ResultStream result =
+                isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;
+        return result != null ? result : startInHeavyLane(printer, types, query.needsInputOrder(), cancellation);
     }
 
     /** The queries of a lane share its memory, so one that runs out of it beside others may succeed later. */
@@ -227,7 +203,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             List<SqlType> types,
             boolean orderPreserved,
             Cancellation cancellation) {
-        ResultStream result = new ResultStream(heavyLane, cancellation);
+        ResultStream result = new ResultStream(heavyLane, fileCache, cancellation);
         try {
             result.startQuery(printer, types, orderPreserved, null);
         } catch (WharfException failure) {
@@ -247,7 +223,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             List<SqlType> types,
             boolean orderPreserved,
             Cancellation cancellation) {
-        ResultStream result = new ResultStream(lightLane, cancellation);
+        ResultStream result = new ResultStream(lightLane, fileCache, cancellation);
         try {
             result.startQuery(printer, types, orderPreserved, settings.lightTimeout());
         } catch (WharfException failure) {

@@ -9,13 +9,11 @@ import java.time.Duration;
 /**
  * The resources of a {@link GeneralExecutor}.
  *
- * @param fileDirectory the directory under which the {@link DataFileCache} keeps its files
  * @param maxLightRowCount the most rows that a query may scan, after pruning, to start in the light lane
  * @param lightTimeout how long a query may run in the light lane before it is restarted in the heavy one
  * @param stalledResultTimeout how long a client may leave a result unread before it may be aborted to admit a query
  */
 public record GeneralExecutorSettings(
-        Path fileDirectory,
         Path spillDirectory,
         LaneSettings light,
         LaneSettings heavy,
@@ -66,20 +64,17 @@ public record GeneralExecutorSettings(
     }
 
     /** Returns the settings for the cores of this process, with a quarter of the machine's memory for DuckDB. */
-    public static GeneralExecutorSettings createDefault(Path fileDirectory, Path spillDirectory) {
+    public static GeneralExecutorSettings createDefault(Path spillDirectory) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return createDefault(
-                fileDirectory, spillDirectory, Runtime.getRuntime().availableProcessors(), machineBytes / 4);
+        return createDefault(spillDirectory, Runtime.getRuntime().availableProcessors(), machineBytes / 4);
     }
 
     /** Returns the settings for {@code coreCount} cores and {@code memoryBytes} of DuckDB memory, outside the heap. */
-    public static GeneralExecutorSettings createDefault(
-            Path fileDirectory, Path spillDirectory, int coreCount, long memoryBytes) {
+    public static GeneralExecutorSettings createDefault(Path spillDirectory, int coreCount, long memoryBytes) {
         int heavyCount = Math.clamp(Math.min(coreCount / 2, memoryBytes / MIN_HEAVY_QUERY_BYTES), 2, 8);
         long heavyBytes = memoryBytes - memoryBytes / 4;
         return new GeneralExecutorSettings(
-                fileDirectory,
                 spillDirectory,
                 new LaneSettings(1, memoryBytes / 4, false, Math.max(2, coreCount), 256, DelayLimits.INTERACTIVE),
                 new LaneSettings(

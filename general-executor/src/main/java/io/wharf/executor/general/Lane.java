@@ -41,8 +41,7 @@ final class Lane implements AutoCloseable {
                         settings.threadCount(),
                         settings.memoryLimitBytes(),
                         settings.computeHeapBytes(),
-                        settings.idlePriority(),
-                        executorSettings.fileDirectory().toAbsolutePath().toString()),
+                        settings.idlePriority()),
                 executorSettings.spillDirectory());
     }
 
@@ -52,10 +51,6 @@ final class Lane implements AutoCloseable {
 
     void startWorker() {
         worker.startProcess();
-    }
-
-    int getThreadCount() {
-        return settings.threadCount();
     }
 
     AdmissionQueue getAdmission() {
@@ -68,15 +63,15 @@ final class Lane implements AutoCloseable {
     }
 
     /**
-     * Runs {@code start}, and {@code rerun} if the worker exits meanwhile. Reruns go one at a time, so that the query that
+     * Runs {@code start}, and runs it again if the worker exits meanwhile. Reruns go one at a time, so that the query that
      * crashed the worker does not also fail the reruns of the others.
      */
-    void runWithRerun(Cancellation cancellation, Runnable start, Runnable rerun) {
+    void runWithRerun(Cancellation cancellation, Runnable start) {
         try {
             start.run();
         } catch (WorkerLostException firstLoss) {
             try {
-                reruns.runWithPermit(true, cancellation, rerun);
+                reruns.runWithPermit(true, cancellation, start);
             } catch (WorkerLostException secondLoss) {
                 throw secondLoss.getError();
             }

@@ -11,7 +11,6 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.DuckDbRelation;
-import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.executor.printer.JavaCall;
 import io.wharf.executor.worker.PrintedQuery;
 import io.wharf.executor.worker.WorkerConnection;
@@ -20,45 +19,31 @@ import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.Segment;
-import io.wharf.table.cache.ScannedFile;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the relations and callbacks that one query refers to while it is printed, and serves them to the worker. */
+/** Collects the relations, callbacks and files that one query refers to while it is printed, and serves them to the worker. */
 final class QueryResources implements WorkerConnection.RequestHandler, AutoCloseable {
-    /** Prints the query that yields the live rows of {@code segment}, whose file is at {@code path}. */
-    interface FilePrinter {
-        String printFile(Segment segment, Path path, QueryResources fileResources);
-    }
-
-    private record StreamedRelation(
-            List<SqlType> types, List<Segment> files, DataFileCache cache, FilePrinter printer) {}
-
     private final Lane lane;
-    private final SharedVectors vectors;
+    private final SharedVectors vectors = new SharedVectors();
+    private final QueryScans scans;
     private final List<PrintedQuery.Relation> relations = new ArrayList<>();
     private final List<PrintedQuery.Callback> callbacks = new ArrayList<>();
     private final Map<Integer, Function<RowBatch, ColumnVector>> evaluatorsByCallbackIndex = new HashMap<>();
-    private final Map<Long, StreamedRelation> streamedRelationsById = new HashMap<>();
-    private final Map<Long, DownloadWindow> windowsByPassId = new HashMap<>();
-    private final Set<ScannedFile> scannedFiles = new LinkedHashSet<>();
     private boolean closed;
     private volatile boolean hasSideEffects;
 
-    QueryResources(Lane lane, SharedVectors vectors) {
+    QueryResources(Lane lane, DataFileCache fileCache) {
         this.lane = lane;
-        this.vectors = vectors;
+        this.scans = new QueryScans(fileCache);
     }
 
     /** Returns a FROM item with the columns c0, c1 and so on. */
@@ -80,13 +65,6 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                                 .map(segment -> vectors.shareColumns(segment, columns))
                                 .toList(),
                         types.size() > columns.size()));
-    }
-
-    /** Returns a FROM item that reads {@code files} as they are downloaded. */
-    String addStreamedFiles(List<SqlType> types, List<Segment> files, DataFileCache cache, FilePrinter printer) {
-        String sql = addSource(types, countRows(files), new PrintedQuery.StreamedFiles(files.size()));
-        streamedRelationsById.put(relations.getLast().id(), new StreamedRelation(types, files, cache, printer));
-        return sql;
     }
 
     /** Returns the SQL that evaluates {@code call} on {@code arguments}. */
@@ -121,14 +99,12 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                 List.of(fileIndexSql, positionSql));
     }
 
-    /** Makes the worker verify {@code file}, and returns its path as a literal. */
-    String addScannedFile(ScannedFile file) {
-        scannedFiles.add(file);
-        return DuckDbTypes.quoteString(file.path());
+    QueryScans getScans() {
+        return scans;
     }
 
     PrintedQuery createQuery(String sql, List<SqlType> types) {
-        return new PrintedQuery(sql, types, relations, callbacks, List.copyOf(scannedFiles));
+        return new PrintedQuery(sql, types, relations, callbacks, scans.describeFiles());
     }
 
     @Override
@@ -141,25 +117,25 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                 new WorkerMessage.Vectors(
                         read.suffixes().stream().map(vectors::readSuffix).toList());
             case WorkerMessage.EvaluateCall call -> evaluateCall(call);
-            case WorkerMessage.TakeFile take -> takeFile(take);
-            case WorkerMessage.ReleaseFile release -> {
-                Objects.requireNonNull(windowsByPassId.get(release.passId())).releaseFile(release.fileIndex());
-                yield null;
-            }
-            case WorkerMessage.EndPass end -> {
-                Optional.ofNullable(windowsByPassId.remove(end.passId())).ifPresent(DownloadWindow::close);
+            case WorkerMessage.RecordHits hits -> {
+                hits.files().forEach(scans::recordHits);
                 yield null;
             }
         };
     }
 
     @Override
-    public synchronized void close() {
-        closed = true;
-        windowsByPassId.values().forEach(DownloadWindow::close);
+    public CompletableFuture<WorkerMessage> startRead(WorkerMessage.ReadFile request) {
+        return scans.startRead(request);
     }
 
-    private String addSource(List<SqlType> types, long rowCount, PrintedQuery.RowSource source) {
+    @Override
+    public synchronized void close() {
+        closed = true;
+        scans.close();
+    }
+
+    private String addSource(List<SqlType> types, long rowCount, PrintedQuery.MemorySegments source) {
         long relationId = DuckDbRelation.allocateId();
         relations.add(new PrintedQuery.Relation(relationId, types, rowCount, source));
         return DuckDbRelation.formatSql(relationId);
@@ -183,21 +159,6 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
         } catch (WharfException error) {
             return new WorkerMessage.Failure(error, false);
         }
-    }
-
-    private WorkerMessage.NextFile takeFile(WorkerMessage.TakeFile request) {
-        StreamedRelation relation = Objects.requireNonNull(streamedRelationsById.get(request.relationId()));
-        DownloadWindow.PinnedFile file = windowsByPassId
-                .computeIfAbsent(
-                        request.passId(),
-                        _ -> new DownloadWindow(relation.cache(), relation.files(), lane.getThreadCount()))
-                .pollFile();
-        if (file == null) {
-            return new WorkerMessage.NextFile(-1, null);
-        }
-        QueryResources fileResources = new QueryResources(lane, vectors);
-        String sql = relation.printer().printFile(file.segment(), file.path(), fileResources);
-        return new WorkerMessage.NextFile(file.fileIndex(), fileResources.createQuery(sql, relation.types()));
     }
 
     private static long countRows(List<Segment> segments) {

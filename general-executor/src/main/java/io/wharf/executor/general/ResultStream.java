@@ -11,6 +11,7 @@ import io.wharf.executor.worker.PrintedQuery;
 import io.wharf.executor.worker.WorkerConnection;
 import io.wharf.executor.worker.WorkerLostException;
 import io.wharf.executor.worker.WorkerMessage;
+import io.wharf.table.DataFileCache;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,6 +30,7 @@ final class ResultStream implements RowStream {
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final Lane lane;
+    private final DataFileCache fileCache;
     private final Cancellation cancellation;
     private final BatchQueue buffer = new BatchQueue(List.of());
     private final ReentrantLock lock = new ReentrantLock();
@@ -45,7 +47,8 @@ final class ResultStream implements RowStream {
     private volatile BooleanSupplier hasSideEffects = () -> false;
     private long lastReadNanos;
 
-    ResultStream(Lane lane, Cancellation cancellation) {
+    ResultStream(Lane lane, DataFileCache fileCache, Cancellation cancellation) {
+        this.fileCache = fileCache;
         this.lane = lane;
         this.cancellation = cancellation;
     }
@@ -61,8 +64,8 @@ final class ResultStream implements RowStream {
             List<SqlType> types,
             boolean orderPreserved,
             @Nullable Duration timeout) {
-        Function<Boolean, WorkerMessage> prepareRequest = isRerun -> {
-            QueryResources resources = new QueryResources(lane, new SharedVectors());
+        Supplier<WorkerMessage> prepareRequest = () -> {
+            QueryResources resources = new QueryResources(lane, fileCache);
             releaseActions.push(resources::close);
             hasSideEffects = resources::hasSideEffects;
             PrintedQuery query = resources.createQuery(printer.apply(resources), types);
@@ -75,12 +78,9 @@ final class ResultStream implements RowStream {
             });
             releaseActions.push(cancellation.addListener(this::interruptIfDue)::close);
             source = request -> acquired.requestRows(request, resources);
-            return new WorkerMessage.StartQuery(query, orderPreserved, isRerun);
+            return new WorkerMessage.StartQuery(query, orderPreserved);
         };
-        lane.runWithRerun(
-                cancellation,
-                () -> fillBuffer(false, () -> prepareRequest.apply(false)),
-                () -> fillBuffer(false, () -> prepareRequest.apply(true)));
+        lane.runWithRerun(cancellation, () -> fillBuffer(false, prepareRequest));
         if (clearDeadline() && source != null) {
             close();
             throw new WharfException(SqlState.QUERY_CANCELED, "the query exceeded the timeout " + timeout);
@@ -90,19 +90,6 @@ final class ResultStream implements RowStream {
     /** Returns whether {@link #startQuery} was interrupted for exceeding its timeout. */
     synchronized boolean isTimedOut() {
         return timedOut;
-    }
-
-    /** Runs {@code action} when DuckDB no longer reads the query's inputs, which may already be the case. */
-    void addReleaseAction(Runnable action) {
-        lock.lock();
-        try {
-            releaseActions.addLast(action);
-            if (source == null) {
-                releaseQuery();
-            }
-        } finally {
-            lock.unlock();
-        }
     }
 
     /** Closes the connection, which interrupts DuckDB, if the query is cancelled or past its deadline. */

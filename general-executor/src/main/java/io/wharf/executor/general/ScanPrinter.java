@@ -9,11 +9,8 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
-import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
-import io.wharf.table.cache.ScannedFile;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Prints the live rows of some segments of a table as a union of Parquet scans and a scan of Java vectors. */
 final class ScanPrinter {
@@ -38,6 +34,7 @@ final class ScanPrinter {
     private final List<ColumnDefinition> columns;
     private final boolean needsAddress;
     private final QueryResources resources;
+    private final List<String> paths = new ArrayList<>();
 
     /** {@code symbols} are outputs of {@code scan}, in order. */
     ScanPrinter(Plan.TableScan scan, List<Symbol> symbols, QueryResources resources) {
@@ -49,30 +46,12 @@ final class ScanPrinter {
         this.resources = resources;
     }
 
-    /** Prints {@code segments}, whose files are all on local disk. */
-    String printSegments(List<Segment> segments, Function<DataFile, Path> localPaths) {
-        return printUnion(
-                segments,
-                files -> files.stream()
-                        .collect(Collectors.groupingBy(this::getFileGroup, LinkedHashMap::new, Collectors.toList()))
-                        .values()
-                        .stream()
-                        .map(group -> printFiles(group, localPaths, resources))
-                        .collect(Collectors.joining(" UNION ALL ")));
+    /** Returns the paths of the files that {@link #printSegments} has named. */
+    List<String> getPaths() {
+        return paths;
     }
 
-    /** Prints {@code segments}, whose files the worker reads with one query each as they are downloaded. */
-    String printStreamedSegments(List<Segment> segments, DataFileCache cache) {
-        QueryResources.FilePrinter filePrinter =
-                (segment, path, fileResources) -> printFiles(List.of(segment), _ -> path, fileResources);
-        return printUnion(
-                segments,
-                files -> printSelect(
-                        listOutputNames(),
-                        resources.addStreamedFiles(listTypes(columns, needsAddress), files, cache, filePrinter)));
-    }
-
-    private String printUnion(List<Segment> segments, Function<List<Segment>, String> filePrinter) {
+    String printSegments(List<Segment> segments) {
         List<Segment> files = segments.stream()
                 .filter(segment -> segment.data() instanceof DataFile)
                 .toList();
@@ -82,7 +61,12 @@ final class ScanPrinter {
         if (files.isEmpty()) {
             return printMemoryRows(memorySegments);
         }
-        return filePrinter.apply(files)
+        return files.stream()
+                        .collect(Collectors.groupingBy(this::getFileGroup, LinkedHashMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(this::printFiles)
+                        .collect(Collectors.joining(" UNION ALL "))
                 + (memorySegments.isEmpty() ? "" : " UNION ALL " + printMemoryRows(memorySegments));
     }
 
@@ -102,9 +86,8 @@ final class ScanPrinter {
         return new FileGroup(storedTypes, shortDecimalTypes, hasDeletions(segment), file.getLayoutVersion());
     }
 
-    /** Prints {@code segments}, which are of one {@link FileGroup}, for the query that has {@code fileResources}. */
-    private String printFiles(
-            List<Segment> segments, Function<DataFile, Path> localPaths, QueryResources fileResources) {
+    /** Prints {@code segments}, which are of one {@link FileGroup}. */
+    private String printFiles(List<Segment> segments) {
         FileGroup group = getFileGroup(segments.getFirst());
         List<String> items = new ArrayList<>();
         for (ColumnDefinition column : columns) {
@@ -116,20 +99,25 @@ final class ScanPrinter {
                             segments, segment -> Long.toString(segment.data().getFirstRowId())) + " AS BIGINT[])["
                     + FILE_INDEX + " + 1] + file_row_number");
         }
-        String paths = printList(segments, segment -> {
-            DataFile file = (DataFile) segment.data();
-            return fileResources.addScannedFile(ScannedFile.describeScan(file, localPaths.apply(file), columns));
-        });
+        List<String> groupPaths = resources
+                .getScans()
+                .addScan(
+                        segments.stream()
+                                .map(segment -> (DataFile) segment.data())
+                                .toList(),
+                        columns);
+        paths.addAll(groupPaths);
         // Only with union_by_name does DuckDB plan with the row counts and statistics of all files. It then opens them
         // first.
         boolean mergesStatistics = segments.size() > 1 && segments.size() <= MAX_PLANNED_FILE_COUNT;
         String sql = printSelect(
                 items,
-                "read_parquet(" + paths + ", hive_partitioning = false, union_by_name = " + mergesStatistics + ")");
+                "read_parquet(" + printList(groupPaths, DuckDbTypes::quoteString)
+                        + ", hive_partitioning = false, union_by_name = " + mergesStatistics + ")");
         if (!group.hasDeletions) {
             return sql;
         }
-        return sql + " WHERE " + fileResources.addLivenessTest(segments, FILE_INDEX, "file_row_number");
+        return sql + " WHERE " + resources.addLivenessTest(segments, FILE_INDEX, "file_row_number");
     }
 
     private static String printColumn(ColumnDefinition column, FileGroup group) {
@@ -203,12 +191,6 @@ final class ScanPrinter {
         return types;
     }
 
-    private List<String> listOutputNames() {
-        return IntStream.range(0, columns.size() + (needsAddress ? 1 : 0))
-                .mapToObj(index -> "c" + index)
-                .toList();
-    }
-
     private static boolean hasDeletions(Segment segment) {
         return segment.deletions().getDeletedCount() > 0;
     }
@@ -217,7 +199,7 @@ final class ScanPrinter {
         return "SELECT " + (items.isEmpty() ? "1" : String.join(", ", items)) + " FROM " + fromItem;
     }
 
-    private static String printList(List<Segment> segments, Function<Segment, String> printer) {
-        return segments.stream().map(printer).collect(Collectors.joining(", ", "[", "]"));
+    private static <T> String printList(List<T> items, Function<T, String> printer) {
+        return items.stream().map(printer).collect(Collectors.joining(", ", "[", "]"));
     }
 }

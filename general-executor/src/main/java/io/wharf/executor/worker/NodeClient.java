@@ -2,12 +2,20 @@ package io.wharf.executor.worker;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.encoding.ByteRange;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the messages of one connection from the worker to the node. Thread-safe. */
 final class NodeClient {
     private final MessageChannel channel;
+    private final AtomicLong nextReadId = new AtomicLong();
+    private final Map<Long, CompletableFuture<WorkerMessage>> pendingReads = new ConcurrentHashMap<>();
     private volatile CompletableFuture<WorkerMessage> pendingResponse = new CompletableFuture<>();
 
     NodeClient(MessageChannel channel) {
@@ -26,6 +34,16 @@ final class NodeClient {
         return responseType.cast(response);
     }
 
+    /** Sends a {@link WorkerMessage.ReadFile}. The caller cancels the result if it stops waiting. */
+    CompletableFuture<WorkerMessage> startRead(String path, @Nullable ByteRange range) {
+        long readId = nextReadId.getAndIncrement();
+        CompletableFuture<WorkerMessage> response = new CompletableFuture<>();
+        pendingReads.put(readId, response);
+        var _ = response.whenComplete((_, _) -> pendingReads.remove(readId));
+        sendMessage(new WorkerMessage.ReadFile(readId, path, range));
+        return response;
+    }
+
     /** Never throws. A failure closes the connection, which cancels its query. */
     void sendMessage(WorkerMessage message) {
         try {
@@ -37,12 +55,18 @@ final class NodeClient {
     }
 
     void acceptResponse(WorkerMessage response) {
-        pendingResponse.complete(response);
+        if (response instanceof WorkerMessage.ReadResult result) {
+            Optional.ofNullable(pendingReads.get(result.readId())).ifPresent(read -> read.complete(result.response()));
+        } else {
+            pendingResponse.complete(response);
+        }
     }
 
-    /** Fails the pending request. The channel must be closed, so that later requests fail too. */
+    /** Fails the pending requests. The channel must be closed, so that later requests fail too. */
     void failRequests() {
-        acceptResponse(new WorkerMessage.Failure(createCancellation(), false));
+        WorkerMessage failure = new WorkerMessage.Failure(createCancellation(), false);
+        acceptResponse(failure);
+        pendingReads.values().forEach(read -> read.complete(failure));
     }
 
     void throwIfClosed() {

@@ -44,13 +44,11 @@ final class NodeConnection {
     private volatile @Nullable DuckDbConnection connection;
     private @Nullable QueryInputs inputs;
     private @Nullable RowStream result;
-    private ScanVerifier verifier;
 
     private NodeConnection(QueryWorker worker, MessageChannel channel) {
         this.worker = worker;
         this.channel = channel;
         this.node = new NodeClient(channel);
-        this.verifier = new ScanVerifier(worker, node, List.of());
     }
 
     static void startServing(QueryWorker worker, MessageChannel channel, String token) {
@@ -87,21 +85,11 @@ final class NodeConnection {
         try {
             try {
                 if (request instanceof WorkerMessage.StartQuery start) {
-                    verifier = new ScanVerifier(worker, node, start.query().files());
-                    if (start.isRerun()) {
-                        // A damaged file can crash DuckDB.
-                        verifier.verifyFiles();
-                    }
                     startQuery(start.query(), start.orderPreserved());
                 }
-                return fetchVerifiedRows();
+                return fetchRows();
             } catch (RuntimeException | Error failure) {
-                try {
-                    closeQuery();
-                } finally {
-                    // Wrong values can cause any error.
-                    verifier.verifyFiles();
-                }
+                closeQuery();
                 throw failure;
             }
         } catch (WharfException error) {
@@ -115,20 +103,10 @@ final class NodeConnection {
     private void startQuery(PrintedQuery query, boolean orderPreserved) {
         DuckDbConnection current = Objects.requireNonNullElseGet(connection, worker.getInstance()::connect);
         connection = current;
-        inputs = new QueryInputs(worker, node, query, verifier);
+        inputs = new QueryInputs(worker, node, query);
         current.setFunctionContext(inputs);
         current.setOrderPreserved(orderPreserved);
         result = current.query(query.sql(), query.types());
-    }
-
-    private WorkerMessage.Rows fetchVerifiedRows() {
-        WorkerMessage.Rows rows = fetchRows();
-        if (rows.isLast()) {
-            verifier.verifyFiles();
-        } else {
-            verifier.verifyFilesIfDue();
-        }
-        return rows;
     }
 
     private WorkerMessage.Rows fetchRows() {
@@ -147,6 +125,7 @@ final class NodeConnection {
                 sizeBytes += batch.getSizeBytes();
             } while (rows.getBufferedBytes() > 0);
         }
+        Objects.requireNonNull(inputs).getFiles().reportHits();
         return new WorkerMessage.Rows(batches, false);
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** DuckDB SQL with result columns of {@code types}, and the relations, callbacks and files that it refers to. */
 public record PrintedQuery(
-        String sql, List<SqlType> types, List<Relation> relations, List<Callback> callbacks, List<ScannedFile> files) {
+        String sql, List<SqlType> types, List<Relation> relations, List<Callback> callbacks, List<InputFile> files) {
     /** The index of a callback's first real argument. The argument before it is its index in {@code callbacks}. */
     public static final int FIRST_ARGUMENT_INDEX = 1;
 
@@ -23,12 +23,13 @@ public record PrintedQuery(
     /** A vector of at least {@code minSize} values, which the worker requests unless it has cached them. */
     public record VectorReference(VectorKey key, int minSize) {}
 
-    public record Relation(long id, List<SqlType> types, long rowCount, RowSource source) {}
+    public record Relation(long id, List<SqlType> types, long rowCount, MemorySegments source) {}
 
-    public sealed interface RowSource {}
+    /** DuckDB reads {@code source} as the virtual file at {@code path}. */
+    public record InputFile(String path, ScannedFile source) {}
 
     /** With {@code hasAddressColumn}, a last column holds each row's address, or -1 for a deleted row */
-    public record MemorySegments(List<MemoryColumns> segments, boolean hasAddressColumn) implements RowSource {}
+    public record MemorySegments(List<MemoryColumns> segments, boolean hasAddressColumn) {}
 
     /** Rows in memory. {@code mask} has the layout of {@link MaskVectors}, and is null if no row is deleted */
     public record MemoryColumns(
@@ -36,8 +37,6 @@ public record PrintedQuery(
             int rowCount,
             List<VectorReference> columns,
             @Nullable VectorReference mask) {}
-
-    public record StreamedFiles(int fileCount) implements RowSource {}
 
     public record Signature(List<SqlType> argumentTypes, SqlType resultType, boolean isVolatile) {}
 

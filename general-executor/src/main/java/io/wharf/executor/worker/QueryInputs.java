@@ -5,36 +5,36 @@ import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.BatchSource;
-import io.wharf.duckdb.ChunkSource;
-import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbRelation;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The relations and callbacks of a {@link PrintedQuery}, registered in the worker's DuckDB instance. */
+/** The relations, callbacks and files of a {@link PrintedQuery}, registered in the worker's DuckDB instance. */
 final class QueryInputs implements AutoCloseable {
     private final QueryWorker worker;
     private final NodeClient node;
-    private final ScanVerifier verifier;
+    private final QueryFiles files;
     private final List<Function<RowBatch, ColumnVector>> callbacks = new ArrayList<>();
     private final List<DuckDbRelation> relations = new ArrayList<>();
 
-    QueryInputs(QueryWorker worker, NodeClient node, PrintedQuery query, ScanVerifier verifier) {
-        this.verifier = verifier;
+    QueryInputs(QueryWorker worker, NodeClient node, PrintedQuery query) {
         this.worker = worker;
         this.node = node;
         for (PrintedQuery.Callback callback : query.callbacks()) {
             worker.registerFunction(callback);
             callbacks.add(createCallback(callbacks.size(), callback.body()));
         }
+        files = new QueryFiles(node, worker.getChecksumCache(), query.files());
         try {
             for (PrintedQuery.Relation relation : query.relations()) {
                 relations.add(new DuckDbRelation(
-                        relation.id(), relation.types(), relation.rowCount(), loadRelation(relation)));
+                        relation.id(),
+                        relation.types(),
+                        relation.rowCount(),
+                        () -> new BatchSource(streamSegments(relation.source()))));
             }
         } catch (RuntimeException failure) {
             close();
@@ -48,8 +48,13 @@ final class QueryInputs implements AutoCloseable {
                 .apply(arguments);
     }
 
+    QueryFiles getFiles() {
+        return files;
+    }
+
     @Override
     public void close() {
+        files.close();
         relations.forEach(DuckDbRelation::close);
     }
 
@@ -61,18 +66,6 @@ final class QueryInputs implements AutoCloseable {
                 List<ColumnVector> masks = worker.getVectorCache().loadVectors(test.masks(), node);
                 yield arguments -> MaskVectors.testLiveness(masks, arguments);
             }
-        };
-    }
-
-    private Supplier<ChunkSource> loadRelation(PrintedQuery.Relation relation) {
-        return switch (relation.source()) {
-            case PrintedQuery.MemorySegments source -> () -> new BatchSource(streamSegments(source));
-            case PrintedQuery.StreamedFiles files ->
-                () -> new StreamedScan(
-                        node,
-                        relation.id(),
-                        files.fileCount(),
-                        query -> verifier.startStreamedFile(query.files().getFirst(), () -> startFileQuery(query)));
         };
     }
 
@@ -94,18 +87,5 @@ final class QueryInputs implements AutoCloseable {
             vectors.add(MaskVectors.createAddresses(segment.firstRowId(), segment.rowCount(), mask));
         }
         return new RowBatch(vectors, segment.rowCount());
-    }
-
-    /** The query of a file has no relation, so its inputs need no closing. */
-    private ChunkSource startFileQuery(PrintedQuery query) {
-        QueryWorker fileReader = worker.getFileReader();
-        DuckDbConnection connection = fileReader.getInstance().connect();
-        try {
-            connection.setFunctionContext(new QueryInputs(fileReader, node, query, verifier));
-            return connection.queryChunks(query.sql(), query.types());
-        } catch (RuntimeException failure) {
-            connection.close();
-            throw failure;
-        }
     }
 }

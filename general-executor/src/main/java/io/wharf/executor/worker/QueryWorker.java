@@ -1,7 +1,7 @@
 package io.wharf.executor.worker;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.reflect.Reflection;
-import io.wharf.common.IdleThreads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -10,6 +10,8 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.sql.function.FloatAggregates;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.table.cache.BlockChecksums;
+import io.wharf.table.cache.ScannedFile;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,11 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The main class of a worker process, which runs queries on one DuckDB instance. It reads its settings and a token from
@@ -42,23 +40,16 @@ public final class QueryWorker {
     private final DuckDbInstance instance;
     private final VectorCache vectorCache;
     private final Set<String> functionNames = new HashSet<>();
-    private final WorkerSettings settings;
-    private final Executor verifierThreads;
-    private volatile @Nullable QueryWorker fileReader;
+    private final Cache<ScannedFile, BlockChecksums> checksumCache;
 
-    private QueryWorker(WorkerSettings settings, VectorCache vectorCache) {
-        this.settings = settings;
-        this.vectorCache = vectorCache;
-        ThreadFactory threads =
-                Thread.ofPlatform().name("verifier-", 0).daemon().factory();
-        verifierThreads = settings.idlePriority()
-                ? Executors.newCachedThreadPool(IdleThreads.wrapFactory(threads))
-                : Runnable::run;
+    private QueryWorker(WorkerSettings settings) {
+        vectorCache = new VectorCache(settings.heapBytes() / 4);
+        checksumCache = QueryFiles.createChecksumCache(settings.heapBytes() / 16);
         instance = DuckDbInstance.open(new DuckDbSettings(
                 settings.threadCount(),
                 settings.memoryLimitBytes(),
                 Path.of(settings.name() + "-spill"),
-                List.of(Path.of(settings.fileDirectory())),
+                List.of(),
                 settings.idlePriority()));
         FloatAggregates.registerAll(instance::registerAggregate);
     }
@@ -69,7 +60,7 @@ public final class QueryWorker {
         Thread.ofPlatform().name("node-monitor").daemon().start(QueryWorker::exitAtEndOfInput);
         CompletableFuture<Void> catalog =
                 CompletableFuture.runAsync(() -> Reflection.initialize(FunctionCatalog.class));
-        QueryWorker worker = new QueryWorker(settings, new VectorCache(settings.heapBytes() / 4));
+        QueryWorker worker = new QueryWorker(settings);
         worker.warmUpQueryPath();
         catalog.join();
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
@@ -85,29 +76,8 @@ public final class QueryWorker {
         return instance;
     }
 
-    /** Returns a second instance, which decodes the files of streamed scans on the calling thread and at its priority. */
-    synchronized QueryWorker getFileReader() {
-        if (fileReader == null) {
-            fileReader = new QueryWorker(
-                    new WorkerSettings(
-                            "files",
-                            1,
-                            settings.memoryLimitBytes() / 3,
-                            settings.heapBytes(),
-                            false,
-                            settings.fileDirectory()),
-                    vectorCache);
-        }
-        return fileReader;
-    }
-
-    /** Returns an executor with the priority of the queries. */
-    Executor getVerifierThreads() {
-        return verifierThreads;
-    }
-
-    int getThreadCount() {
-        return settings.threadCount();
+    Cache<ScannedFile, BlockChecksums> getChecksumCache() {
+        return checksumCache;
     }
 
     VectorCache getVectorCache() {
@@ -133,8 +103,7 @@ public final class QueryWorker {
     boolean isInvalidated() {
         try (DuckDbConnection connection = instance.connect()) {
             connection.execute("SELECT 1");
-            QueryWorker reader = fileReader;
-            return reader != null && reader.isInvalidated();
+            return false;
         } catch (WharfException failure) {
             return failure.getSqlState() == SqlState.INTERNAL_ERROR;
         }

@@ -16,6 +16,9 @@ public final class WorkerConnection implements AutoCloseable {
         /** Returns the response, or null if {@code request} has none. */
         @Nullable
         WorkerMessage handleRequest(WorkerMessage.NodeRequest request);
+
+        /** Returns without waiting. The result never fails. */
+        CompletableFuture<WorkerMessage> startRead(WorkerMessage.ReadFile request);
     }
 
     private final WorkerProcess process;
@@ -55,20 +58,32 @@ public final class WorkerConnection implements AutoCloseable {
 
     private WorkerMessage receiveResponse(RequestHandler handler) {
         try {
-            WorkerMessage message = channel.receiveMessage();
-            while (message instanceof WorkerMessage.NodeRequest request) {
-                WorkerMessage response = handler.handleRequest(request);
-                if (response != null) {
-                    channel.sendMessage(response);
+            while (true) {
+                WorkerMessage message = channel.receiveMessage();
+                if (message instanceof WorkerMessage.ReadFile read) {
+                    var _ = handler.startRead(read).thenAccept(response -> sendReadResult(read.readId(), response));
+                } else if (message instanceof WorkerMessage.NodeRequest request) {
+                    WorkerMessage response = handler.handleRequest(request);
+                    if (response != null) {
+                        channel.sendMessage(response);
+                    }
+                } else {
+                    return message;
                 }
-                message = channel.receiveMessage();
             }
-            return message;
         } catch (IOException exception) {
             throw convertFailure(exception);
         } catch (RuntimeException | Error failure) {
             close();
             throw failure;
+        }
+    }
+
+    private void sendReadResult(long readId, WorkerMessage response) {
+        try {
+            channel.sendMessage(new WorkerMessage.ReadResult(readId, response));
+        } catch (IOException _) {
+            // The socket is closed, which the receiving thread reports.
         }
     }
 

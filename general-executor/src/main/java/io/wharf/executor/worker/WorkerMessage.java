@@ -3,17 +3,20 @@ package io.wharf.executor.worker;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.cache.BlockChecksums;
+import io.wharf.table.encoding.ByteRange;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message on a connection between a node and its worker. The node sends {@link StartQuery}, then {@link FetchRows}
- * until the result ends. Each gets {@link Rows} or {@link Failure}. Meanwhile the node serves {@link NodeRequest}s.
+ * until the result ends. Each gets {@link Rows} or {@link Failure}. Meanwhile the node serves each {@link NodeRequest} and {@link ReadFile}.
  * Closing the connection cancels its query.
  */
 public sealed interface WorkerMessage {
-    /** With {@code isRerun}, an earlier run has lost its worker. */
-    record StartQuery(PrintedQuery query, boolean orderPreserved, boolean isRerun) implements WorkerMessage {}
+
+    record StartQuery(PrintedQuery query, boolean orderPreserved) implements WorkerMessage {}
 
     record FetchRows() implements WorkerMessage {}
 
@@ -37,15 +40,19 @@ public sealed interface WorkerMessage {
 
     record Vectors(List<ColumnVector> vectors) implements WorkerMessage {}
 
-    /** Requests a downloaded file for one pass over a streamed relation. The response is {@link NextFile}. */
-    record TakeFile(long relationId, long passId) implements NodeRequest {}
+    /** Requests {@link Bytes} of an input file, or its {@link Checksums} if {@code range} is null. Many may await their results. */
+    record ReadFile(long readId, String path, @Nullable ByteRange range) implements WorkerMessage {}
 
-    /** The {@code query} yields the live rows of the file. It is null if no download is complete */
-    record NextFile(int fileIndex, @Nullable PrintedQuery query) implements WorkerMessage {}
+    /** The {@code response} may also be a {@link Failure}. It can arrive after the end of its query. */
+    record ReadResult(long readId, WorkerMessage response) implements WorkerMessage {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Bytes(byte[] content) implements WorkerMessage {}
+
+    record Checksums(BlockChecksums checksums) implements WorkerMessage {}
+
+    record FileHits(String path, BitSet blocks) {}
 
     /** Has no response. */
-    record ReleaseFile(long passId, int fileIndex) implements NodeRequest {}
-
-    /** Has no response. */
-    record EndPass(long passId) implements NodeRequest {}
+    record RecordHits(List<FileHits> files) implements NodeRequest {}
 }

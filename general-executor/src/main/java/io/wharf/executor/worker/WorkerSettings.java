@@ -4,12 +4,6 @@ package io.wharf.executor.worker;
  * The limits of a worker process.
  *
  * @param memoryLimitBytes the memory of DuckDB, which excludes the worker's heap
- * @param fileDirectory the absolute path of the only directory that SQL can read
  */
 public record WorkerSettings(
-        String name,
-        int threadCount,
-        long memoryLimitBytes,
-        long heapBytes,
-        boolean idlePriority,
-        String fileDirectory) {}
+        String name, int threadCount, long memoryLimitBytes, long heapBytes, boolean idlePriority) {}

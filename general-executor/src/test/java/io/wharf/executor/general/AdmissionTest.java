@@ -48,8 +48,7 @@ class AdmissionTest {
         GeneralExecutorSettings.LaneSettings lane =
                 new GeneralExecutorSettings.LaneSettings(1, 1 << 28, false, 1, 1, DelayLimits.createBatch(1));
         return new TestDatabase(
-                directory,
-                _ -> new GeneralExecutorSettings(directory, directory, lane, lane, 1000, lightTimeout, Duration.ZERO));
+                directory, _ -> new GeneralExecutorSettings(directory, lane, lane, 1000, lightTimeout, Duration.ZERO));
     }
 
     @AfterEach

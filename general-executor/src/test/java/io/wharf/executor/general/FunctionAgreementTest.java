@@ -54,7 +54,7 @@ class FunctionAgreementTest {
 
     @BeforeAll
     static void openExecutor(@TempDir Path directory) {
-        executor = new GeneralExecutor(null, GeneralExecutorSettings.createDefault(directory, directory, 2, 1 << 30));
+        executor = new GeneralExecutor(null, GeneralExecutorSettings.createDefault(directory, 2, 1 << 30));
     }
 
     @AfterAll

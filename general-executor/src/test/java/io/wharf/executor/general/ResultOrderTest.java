@@ -22,8 +22,7 @@ class ResultOrderTest {
                 new GeneralExecutorSettings.LaneSettings(4, 1 << 28, false, 1, 1, DelayLimits.createBatch(1));
         try (TestDatabase database = new TestDatabase(
                 directory,
-                _ -> new GeneralExecutorSettings(
-                        directory, directory, lane, lane, 1000, Duration.ofMillis(50), Duration.ZERO))) {
+                _ -> new GeneralExecutorSettings(directory, lane, lane, 1000, Duration.ofMillis(50), Duration.ZERO))) {
             long[] expected = LongStream.rangeClosed(1, ROW_COUNT).toArray();
             assertThat(readValues(database, JOIN).sorted().toArray()).isEqualTo(expected);
             assertThat(readValues(database, "SELECT a / 10 FROM generate_series(1, 3000000) a WHERE a % 10 = 0")

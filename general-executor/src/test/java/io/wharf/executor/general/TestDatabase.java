@@ -53,13 +53,18 @@ final class TestDatabase implements AutoCloseable {
     }
 
     TestDatabase(Path directory, long cacheBytes, UnaryOperator<GeneralExecutorSettings> adjustSettings) {
+        this(directory, cacheBytes, FILE_ROW_COUNT, adjustSettings);
+    }
+
+    TestDatabase(
+            Path directory, long cacheBytes, int fileRowCount, UnaryOperator<GeneralExecutorSettings> adjustSettings) {
         duckDb = DuckDbInstance.open(
                 new DuckDbSettings(1, 1 << 30, directory.resolve("spill"), List.of(directory), false));
         storage = new TableStorage(
-                store, duckDb, new TableStorage.Options(directory, cacheBytes, 2, 1 << 28, 1000, 1000, FILE_ROW_COUNT));
+                store, duckDb, new TableStorage.Options(directory, cacheBytes, 2, 1 << 28, 1000, 1000, fileRowCount));
         executor = new GeneralExecutor(
                 storage.getFileCache(),
-                adjustSettings.apply(GeneralExecutorSettings.createDefault(directory, directory, 2, 1 << 30)));
+                adjustSettings.apply(GeneralExecutorSettings.createDefault(directory, 2, 1 << 30)));
         state = DatabaseState.createEmpty(storage, "database/");
     }
 
@@ -77,6 +82,14 @@ final class TestDatabase implements AutoCloseable {
 
     long getCacheSizeBytes() {
         return storage.getCacheSizeBytes();
+    }
+
+    TableStorage getStorage() {
+        return storage;
+    }
+
+    void clearCache() {
+        store.listAllObjects("").forEach(object -> storage.getBlockCache().evictObject(object.key()));
     }
 
     void deleteStoredObjects() {

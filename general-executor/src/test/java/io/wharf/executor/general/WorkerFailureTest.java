@@ -51,13 +51,7 @@ class WorkerFailureTest {
         database = new TestDatabase(
                 directory,
                 settings -> new GeneralExecutorSettings(
-                        directory,
-                        directory,
-                        settings.light(),
-                        settings.heavy(),
-                        settings.maxLightRowCount(),
-                        TIMEOUT,
-                        TIMEOUT));
+                        directory, settings.light(), settings.heavy(), settings.maxLightRowCount(), TIMEOUT, TIMEOUT));
         database.executeStatement("CREATE TABLE t (id int, code text)");
         database.executeStatement("INSERT INTO t VALUES (1, 'a'), (2, 'b'), (4, NULL)");
         database.executeStatement("DELETE FROM t WHERE id = 2");

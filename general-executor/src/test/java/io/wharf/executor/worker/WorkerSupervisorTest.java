@@ -3,6 +3,7 @@ package io.wharf.executor.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SqlType;
 import java.nio.file.Path;
@@ -20,8 +21,8 @@ class WorkerSupervisorTest {
 
     @Test
     void replacesInvalidatedInstance(@TempDir Path directory) {
-        try (WorkerSupervisor supervisor = new WorkerSupervisor(
-                new WorkerSettings("light", 1, 1 << 28, 1 << 28, false, directory.toString()), directory)) {
+        try (WorkerSupervisor supervisor =
+                new WorkerSupervisor(new WorkerSettings("light", 1, 1 << 28, 1 << 28, false), directory)) {
             assertThatThrownBy(() -> queryValue(supervisor, FAILED_ASSERTION_SQL))
                     .isInstanceOf(WorkerLostException.class)
                     .hasMessageContaining("restarted after an internal error of DuckDB");
@@ -33,7 +34,9 @@ class WorkerSupervisorTest {
         try (WorkerConnection connection = supervisor.acquireConnection(new Cancellation())) {
             PrintedQuery query = new PrintedQuery(sql, List.of(SqlType.BIGINT), List.of(), List.of(), List.of());
             return connection
-                    .requestRows(new WorkerMessage.StartQuery(query, true, false), _ -> null)
+                    .requestRows(
+                            new WorkerMessage.StartQuery(query, true),
+                            Reflection.newProxy(WorkerConnection.RequestHandler.class, (_, _, _) -> null))
                     .batches()
                     .getFirst()
                     .getColumn(0)

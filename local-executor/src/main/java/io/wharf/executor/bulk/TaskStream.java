@@ -3,6 +3,7 @@ package io.wharf.executor.bulk;
 import io.wharf.common.Cancellation;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.cache.ReadStatistics;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,8 @@ final class TaskStream implements RowStream {
             exhausted = task == null;
             if (task != null) {
                 pendingResults.addLast(CompletableFuture.supplyAsync(
-                        () -> closed ? List.of() : cancellation.runWithCancellableWaits(task), workers.executor));
+                        () -> closed ? List.of() : cancellation.runWithCancellableWaits(task),
+                        ReadStatistics.wrapExecutor(workers.executor)));
             }
         }
     }

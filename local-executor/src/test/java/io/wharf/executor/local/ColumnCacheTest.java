@@ -56,8 +56,7 @@ class ColumnCacheTest {
     void createDatabase() {
         database = new MutatingDatabase(directory, 1);
         general = new GeneralExecutor(
-                database.getFileCache(),
-                GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                database.getFileCache(), GeneralExecutorSettings.createDefault(directory.resolve("general")));
         database.insertFacts(BULK_ROW_COUNT);
     }
 

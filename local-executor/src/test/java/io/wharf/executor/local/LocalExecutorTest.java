@@ -46,8 +46,7 @@ class LocalExecutorTest {
         AtomicInteger fallbackCount = new AtomicInteger();
         try (MutatingDatabase database = new MutatingDatabase(directory, seed);
                 GeneralExecutor general = new GeneralExecutor(
-                        database.getFileCache(),
-                        GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                        database.getFileCache(), GeneralExecutorSettings.createDefault(directory.resolve("general")));
                 LocalExecutor local = new LocalExecutor(
                         new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()),
                         database.getFileCache(),
@@ -85,8 +84,7 @@ class LocalExecutorTest {
         AtomicInteger fallbackCount = new AtomicInteger();
         try (MutatingDatabase database = new MutatingDatabase(directory, 0);
                 GeneralExecutor general = new GeneralExecutor(
-                        database.getFileCache(),
-                        GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                        database.getFileCache(), GeneralExecutorSettings.createDefault(directory.resolve("general")));
                 LocalExecutor local = new LocalExecutor(
                         new ObservedExecutor(general, (_, _) -> fallbackCount.incrementAndGet()),
                         database.getFileCache(),
@@ -125,8 +123,7 @@ class LocalExecutorTest {
     void reportsInvalidTimeZoneInRangeCondition(@TempDir Path directory) {
         try (MutatingDatabase database = new MutatingDatabase(directory, 0);
                 GeneralExecutor general = new GeneralExecutor(
-                        database.getFileCache(),
-                        GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                        database.getFileCache(), GeneralExecutorSettings.createDefault(directory.resolve("general")));
                 LocalExecutor local = new LocalExecutor(
                         general, database.getFileCache(), createCacheSettings(0, directory.resolve("columns")))) {
             ExecutionContext context = new ExecutionContext(

@@ -44,6 +44,7 @@ import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.TableStorage;
+import io.wharf.table.cache.ReadStatistics;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -89,7 +90,7 @@ public record ComputeNode(
         CacheDirectory cache = CacheDirectory.openDirectory(directory.resolve("cache"));
         Path cacheDirectory = cache.path();
         TableStorage tableStorage = openTableStorage(store, cache);
-        GeneralExecutor general = openGeneralExecutor(tableStorage, cacheDirectory);
+        GeneralExecutor general = openGeneralExecutor(tableStorage);
         if (hasOptimizingCompiler()) {
             general.startWorkers();
         }
@@ -191,16 +192,15 @@ public record ComputeNode(
                 new ClusterFormat(ClusterFormat.INITIAL_VERSION)));
     }
 
-    /** Opens the DuckDB instance that only decodes the unpaged Parquet files in {@code cacheDirectory}. */
+    /** Opens the DuckDB instance that only decodes unpaged Parquet files. */
     public static DuckDbInstance openFileCodec(Path cacheDirectory) {
         return DuckDbInstance.open(new DuckDbSettings(
-                1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(cacheDirectory), false));
+                1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(), false));
     }
 
-    private GeneralExecutor openGeneralExecutor(TableStorage tableStorage, Path cacheDirectory) throws IOException {
+    private GeneralExecutor openGeneralExecutor(TableStorage tableStorage) throws IOException {
         long configuredBytes = configuration.compute().queryMemoryMb() << 20;
         GeneralExecutorSettings settings = GeneralExecutorSettings.createDefault(
-                cacheDirectory,
                 Directories.resetDirectory(directory.resolve("spill")),
                 Runtime.getRuntime().availableProcessors(),
                 configuredBytes > 0
@@ -265,6 +265,13 @@ public record ComputeNode(
         Gauge.builder("wharf.owner.subscribers", commits::countOwnerSubscribers).register(registry);
         Gauge.builder("wharf.relay.subscribers", commits::countRelaySubscribers).register(registry);
         Gauge.builder("wharf.cache.bytes", tableStorage::getCacheSizeBytes).register(registry);
+        ReadStatistics reads = tableStorage.getReadStatistics();
+        FunctionCounter.builder("wharf.cache.read.bytes", reads, source -> (double) source.getReadBytes())
+                .register(registry);
+        FunctionCounter.builder("wharf.cache.fetched.bytes", reads, source -> (double) source.getFetchedBytes())
+                .register(registry);
+        FunctionCounter.builder("wharf.cache.fetch.requests", reads, source -> (double) source.getRequestCount())
+                .register(registry);
         FunctionCounter.builder(
                         "wharf.commit.request.bytes", commits, source -> (double) source.getCommitRequestBytes())
                 .register(registry);

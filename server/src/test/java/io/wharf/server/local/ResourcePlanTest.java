@@ -72,10 +72,7 @@ class ResourcePlanTest {
 
     private long computeWorkerBytes(long heapBytes, long machineBytes) {
         return GeneralExecutorSettings.createDefault(
-                        directory,
-                        directory,
-                        2,
-                        GeneralExecutorSettings.computeDefaultMemoryBytes(heapBytes, machineBytes))
+                        directory, 2, GeneralExecutorSettings.computeDefaultMemoryBytes(heapBytes, machineBytes))
                 .computeTotalBytes();
     }
 

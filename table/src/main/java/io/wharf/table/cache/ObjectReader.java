@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
  * Waits for the store are cancellable. Thread-safe.
  */
 public interface ObjectReader {
-    /** See {@link io.wharf.table.encoding.RangeReader}. No range may cross the start of the object's trailer. */
+    /** See {@link io.wharf.table.encoding.RangeReader}.  */
     List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges);
 
     /** Like {@link #readRanges}, for a scan or merge, whose ranges must not evict those of lookups. */

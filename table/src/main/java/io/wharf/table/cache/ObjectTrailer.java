@@ -22,7 +22,7 @@ public final class ObjectTrailer {
     private final ObjectReference object;
     private final ByteBuffer content;
 
-    /** Verifies {@code content}, which is the {@link #getRange} of {@code object}. */
+    /** Verifies {@code content}, which is the trailer of {@code object}. */
     ObjectTrailer(ObjectReference object, ByteBuffer content) {
         this.object = object;
         this.content = content.order(ByteOrder.LITTLE_ENDIAN);
@@ -51,13 +51,6 @@ public final class ObjectTrailer {
                     .setSizeBytes(trailer.object.getTrailerOffset() + content.length)
                     .setCrc32C((int) checksum.getValue())
                     .build();
-        }
-    }
-
-    /** Returns block checksums for {@code object}, which has no trailer. Throws XX001 unless {@code path} has its content. */
-    static ObjectTrailer computeTrailer(ObjectReference object, Path path) throws IOException {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            return computeTrailer(object, file, 0, new CRC32C());
         }
     }
 
@@ -94,35 +87,19 @@ public final class ObjectTrailer {
         return object.getTrailerOffset() > 0;
     }
 
-    static ByteRange getRange(ObjectReference object) {
-        return ByteRange.createRange(object.getTrailerOffset(), object.getSizeBytes());
+    int getBlockChecksum(int index) {
+        return content.getInt(Integer.BYTES * (1 + index));
     }
 
-    int getSizeBytes() {
-        return content.capacity();
-    }
-
-    /** Returns the smallest range of whole blocks that contains {@code range}. */
-    ByteRange alignToBlocks(ByteRange range) {
-        return ByteRange.createRange(
-                range.offset() / BLOCK_BYTES * BLOCK_BYTES,
-                Math.min(object.getTrailerOffset(), Math.ceilDiv(range.getEndOffset(), BLOCK_BYTES) * BLOCK_BYTES));
-    }
-
-    /** Throws XX001 unless {@code blocks} are the content of {@code range}, a result of {@link #alignToBlocks}. */
+    /** Throws XX001 unless {@code blocks} are the content of {@code range}, which consists of whole blocks. */
     void verifyBlocks(ByteRange range, ByteBuffer blocks) {
         for (int index = 0; index < range.length(); index += BLOCK_BYTES) {
             long offset = range.offset() + index;
             verifyChecksum(
                     blocks.slice(index, Math.min(BLOCK_BYTES, range.length() - index)),
-                    content.getInt(Integer.BYTES * (1 + (int) (offset / BLOCK_BYTES))),
+                    getBlockChecksum((int) (offset / BLOCK_BYTES)),
                     offset);
         }
-    }
-
-    /** {@code range} lies in the trailer. */
-    ByteBuffer sliceRange(ByteRange range) {
-        return content.slice((int) (range.offset() - object.getTrailerOffset()), range.length());
     }
 
     private void verifyChecksum(ByteBuffer bytes, int expectedChecksum, long offset) {
@@ -135,7 +112,7 @@ public final class ObjectTrailer {
         }
     }
 
-    private static int computeChecksum(ByteBuffer bytes) {
+    static int computeChecksum(ByteBuffer bytes) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes.duplicate());
         return (int) checksum.getValue();

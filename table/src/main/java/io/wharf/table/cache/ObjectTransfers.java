@@ -36,6 +36,8 @@ public final class ObjectTransfers {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final ObjectStore store;
+    private final HedgedReads hedgedReads = new HedgedReads();
+    private final ReadStatistics statistics = new ReadStatistics();
     /** The running range reads of cancelled statements, which no admission counts. */
     private final AtomicInteger abandonedReadCount = new AtomicInteger();
 
@@ -70,25 +72,27 @@ public final class ObjectTransfers {
         return content;
     }
 
-    /** Returns whether {@code object} is large, and its trailer or else the store can verify its ranges. */
-    public boolean allowsRangeReads(ObjectReference object) {
-        return ObjectTrailer.hasTrailer(object)
-                || (object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES && store.verifiesRanges());
+    public ReadStatistics getStatistics() {
+        return statistics;
     }
 
-    /** The caller verifies the content if the object has a trailer. */
-    public List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
+    /** The caller verifies the content. The wait is not cancellable: see {@link #readCancellably}. */
+    List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
         String key = object.getKey();
-        List<ByteString> contents = readCancellably(() -> callStore(
-                        key,
-                        () -> store.getRanges(
+        long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
+        statistics.recordFetch(ranges.size(), sizeBytes);
+        List<ByteString> contents = hedgedReads
+                .runRead(
+                        sizeBytes,
+                        () -> callStore(
                                 key,
-                                ranges.stream()
-                                        .map(range -> new ObjectStore.Range(range.offset(), range.length()))
-                                        .toList())))
+                                () -> store.getRanges(
+                                        key,
+                                        ranges.stream()
+                                                .map(range -> new ObjectStore.Range(range.offset(), range.length()))
+                                                .toList())))
                 .orElseThrow(() -> createAbsentError(key));
-        if (contents.stream().mapToLong(ByteString::size).sum()
-                != ranges.stream().mapToLong(ByteRange::length).sum()) {
+        if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED,
                     "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
@@ -99,7 +103,7 @@ public final class ObjectTransfers {
     }
 
     /** Like {@link Cancellation#callCancellably(Supplier)}, but first waits while too many abandoned reads are running. */
-    private <T> T readCancellably(Supplier<T> read) {
+    <T> T readCancellably(Supplier<T> read) {
         if (Cancellation.findCurrent() == null) {
             return read.get();
         }
@@ -108,7 +112,8 @@ public final class ObjectTransfers {
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
             Cancellation.checkWait();
         }
-        CompletableFuture<T> result = CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
+        CompletableFuture<T> result =
+                CompletableFuture.supplyAsync(ReadStatistics.propagateScope(read), Thread::startVirtualThread);
         try {
             return Cancellation.awaitCancellably(result);
         } catch (WharfException failure) {
@@ -137,23 +142,21 @@ public final class ObjectTransfers {
         return absentKeys;
     }
 
-    public static boolean isCopy(ObjectReference object, Path path) {
-        return hasSameContent(object, describeFile(object.getKey(), path));
-    }
-
     private static boolean hasSameContent(ObjectReference expected, ObjectReference actual) {
         return expected.getSizeBytes() == actual.getSizeBytes() && expected.getCrc32C() == actual.getCrc32C();
     }
 
     public void downloadFile(ObjectReference object, Path path) {
         String key = object.getKey();
+        statistics.recordRead(object.getSizeBytes());
+        statistics.recordFetch(1, object.getSizeBytes());
         if (!callStore(key, () -> store.getFile(key, path))) {
             throw createAbsentError(key);
         }
         verifyFile(object, path);
     }
 
-    /** Throws XX001 unless {@link #isCopy}. */
+    /** Throws XX001 unless the file has the size and checksum of {@code object}. */
     static void verifyFile(ObjectReference object, Path path) {
         verifyObject(object, describeFile(object.getKey(), path));
     }

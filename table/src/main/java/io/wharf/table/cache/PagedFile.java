@@ -1,118 +1,87 @@
 package io.wharf.table.cache;
 
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.table.DataFileCache;
-import io.wharf.table.TableStorage;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.table.DataFile;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.encoding.RangeReader;
-import io.wharf.table.parquet.FileRangeReader;
+import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.parquet.ParquetReader;
+import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.proto.ObjectReference;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import io.wharf.table.state.StoredFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
-/**
- * A cached data file in the paged layout, which stays pinned and open until it is closed. Each read is verified, and a damaged
- * file is downloaded again. One thread uses it.
- */
-final class PagedFile implements RangeReader, ParquetReader.PageSource, AutoCloseable {
-    private final TableStorage storage;
-    private final ObjectReference object;
-    private DataFileCache.LocalFile localFile;
-    private @Nullable FileChannel channel;
-    private @Nullable ObjectTrailer trailer;
-    private byte[] blocks = new byte[0];
+/** A data file in the paged layout with its page index, read through the block cache. Thread-safe. */
+record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind kind)
+        implements RangeReader, ParquetReader.PageSource {
+    static PagedFile openFile(BlockCache cache, StoredFile file, ReadKind kind) {
+        ObjectReference object = file.getDescriptor().getObject();
+        PageIndex index = cache.loadMetadata(
+                object,
+                PageIndex.class,
+                () -> {
+                    try {
+                        return new PageIndex(ranges -> cache.readRanges(object, ranges, kind), object.getSizeBytes());
+                    } catch (IOException exception) {
+                        throw new WharfException(
+                                SqlState.DATA_CORRUPTED,
+                                "the footer of object %s cannot be parsed".formatted(object.getKey()),
+                                exception);
+                    }
+                },
+                PageIndex::estimateHeapBytes);
+        return new PagedFile(cache, file, index, kind);
+    }
 
-    PagedFile(TableStorage storage, ObjectReference object) {
-        this.storage = storage;
-        this.object = object;
-        localFile = storage.openObject(object);
+    static int countRowGroups(DataFile file) {
+        return Math.ceilDiv(file.getRowCount(), ParquetWriter.ROW_GROUP_ROW_COUNT);
     }
 
     @Override
     public List<ByteBuffer> readRanges(List<ByteRange> ranges) {
-        return ranges.stream()
-                .map(range -> {
-                    byte[] content = new byte[range.length()];
-                    copyRange(range, content);
-                    return ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
-                })
-                .toList();
+        return cache.readRanges(getObject(), ranges, kind);
     }
 
     @Override
     public void copyRange(ByteRange range, byte[] target) {
-        try {
-            copyVerifiedRange(range, target);
-        } catch (WharfException _) {
-            storage.getObjectCache().requireVerification(object.getKey());
-            close();
-            localFile = storage.openObject(object);
-            copyVerifiedRange(range, target);
-        }
+        cache.copyRanges(getObject(), List.of(range), List.of(ByteBuffer.wrap(target, 0, range.length())), kind);
     }
 
-    @Override
-    public void close() {
-        try (DataFileCache.LocalFile _ = localFile;
-                FileChannel _ = channel) {
-            channel = null;
-        } catch (IOException exception) {
-            throw convertError(exception);
-        }
+    long countMissingBytes(List<ByteRange> ranges) {
+        return (long) cache.selectMissingBlocks(getObject(), ranges).cardinality() * Blocks.BLOCK_BYTES;
     }
 
-    private void copyVerifiedRange(ByteRange range, byte[] target) {
-        if (trailer == null) {
-            trailer = storage.getRangeCache()
-                    .loadMetadata(object, ObjectTrailer.class, this::readTrailer, ObjectTrailer::getSizeBytes);
-        }
-        if (ObjectTrailer.hasTrailer(object) && range.offset() >= object.getTrailerOffset()) {
-            trailer.sliceRange(range).get(0, target, 0, range.length());
-            return;
-        }
-        ByteRange blockRange = trailer.alignToBlocks(range);
-        blocks = ByteArrays.grow(blocks, blockRange.length(), 0);
-        copyUnverifiedRange(blockRange, blocks);
-        trailer.verifyBlocks(blockRange, ByteBuffer.wrap(blocks));
-        System.arraycopy(blocks, (int) (range.offset() - blockRange.offset()), target, 0, range.length());
+    /** Returns the chunks of those of {@code columns} that the file has, in the row groups before {@code endGroup}. */
+    List<ByteRange> listChunks(List<ColumnDefinition> columns, int startGroup, int endGroup) {
+        return ParquetFileCache.listStoredColumns(file, columns).stream()
+                .flatMap(
+                        column -> index
+                                .listChunks(ParquetFileCache.getColumnName(column), column.type(), startGroup, endGroup)
+                                .stream())
+                .toList();
     }
 
-    private ObjectTrailer readTrailer() {
-        if (ObjectTrailer.hasTrailer(object)) {
-            ByteRange range = ObjectTrailer.getRange(object);
-            byte[] content = new byte[range.length()];
-            copyUnverifiedRange(range, content);
-            return new ObjectTrailer(object, ByteBuffer.wrap(content));
-        }
-        try {
-            return ObjectTrailer.computeTrailer(object, localFile.getPath());
-        } catch (IOException exception) {
-            throw convertError(exception);
-        }
+    /** See {@link BlockCache#prefetchRanges}. */
+    CompletableFuture<Void> prefetchChunks(
+            List<ColumnDefinition> columns, int startGroup, int endGroup, BooleanSupplier isAbandoned) {
+        return cache.prefetchRanges(getObject(), listChunks(columns, startGroup, endGroup), isAbandoned);
     }
 
-    private void copyUnverifiedRange(ByteRange range, byte[] target) {
-        try {
-            if (channel == null) {
-                channel = FileChannel.open(localFile.getPath());
-            }
-            new FileRangeReader(channel).copyRange(range, target);
-        } catch (IOException exception) {
-            throw convertError(exception);
-        } catch (UncheckedIOException exception) {
-            throw convertError(Objects.requireNonNull(exception.getCause()));
-        }
+    /** Like {@link #prefetchChunks}, but waits for the blocks. The wait is cancellable. */
+    void fetchChunks(List<ColumnDefinition> columns, int startGroup, int endGroup) {
+        Cancellation statement = Cancellation.findCurrent();
+        var _ = Cancellation.awaitCancellably(
+                prefetchChunks(columns, startGroup, endGroup, () -> statement != null && statement.isCancelled()));
     }
 
-    private WharfException convertError(IOException exception) {
-        return LocalObjectCache.createIoError(localFile.getPath(), exception);
+    private ObjectReference getObject() {
+        return file.getDescriptor().getObject();
     }
 }

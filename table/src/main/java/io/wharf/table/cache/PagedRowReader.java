@@ -1,8 +1,6 @@
 package io.wharf.table.cache;
 
 import io.wharf.common.MemoryLimiter;
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -11,17 +9,13 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.ColumnSource;
-import io.wharf.table.TableStorage;
-import io.wharf.table.cache.DownloadPolicy.ObjectKind;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.encoding.RangeReader;
 import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.parquet.ParquetReader;
 import io.wharf.table.parquet.ParquetWriter;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.StoredFile;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,75 +26,52 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Reads columns that a paged file stores, from its local copy or by range from the store. Thread-safe. */
+/** Reads columns that a paged file stores, through the block cache. Thread-safe. */
 final class PagedRowReader {
     /** A read of more is divided, to bound its memory. */
     private static final int MAX_FETCH_BYTES = 8 << 20;
 
-    /** The file of a larger column is downloaded, to bound the memory of its pages. */
+    /** The pages of a larger column are fetched to the disk instead of the heap. */
     private static final int MAX_FETCHED_COLUMN_BYTES = 24 << 20;
 
-    /** A read of more rows belongs to a bulk statement, which is likely to read the rest of the file too. */
+    /** A read of more rows belongs to a bulk statement, whose blocks must not evict those of lookups. */
     private static final int MAX_LOOKUP_ROW_COUNT = 10_000;
 
-    private final TableStorage storage;
+    private final BlockCache cache;
     private final MemoryLimiter memory = new MemoryLimiter(MemoryUse.PAGE_READS.getLimitBytes());
 
     /** Many more threads than cores may wait for the store. */
     private final Semaphore decoderPermits = new Semaphore(Runtime.getRuntime().availableProcessors());
 
-    PagedRowReader(TableStorage storage) {
-        this.storage = storage;
+    PagedRowReader(BlockCache cache) {
+        this.cache = cache;
     }
 
     /** {@code positions} ascend and may repeat. */
     RowBatch readRows(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
-        ObjectReference object = file.getDescriptor().getObject();
-        if (readsByRange(object)) {
-            RangeReader remoteFile = ranges -> storage.getRangeCache().readRanges(object, ranges);
-            PageIndex index = loadPageIndex(object, remoteFile);
-            PageIndex.Selection selection = selectPages(index, columns, positions);
-            DownloadPolicy policy = storage.getDownloadPolicy();
-            if (!policy.admitDownload(
-                    ObjectKind.DATA_FILE,
-                    object.getKey(),
-                    object.getSizeBytes(),
-                    positions.length > MAX_LOOKUP_ROW_COUNT ? object.getSizeBytes() : selection.getStoredBytes())) {
-                policy.recordRead(
-                        ObjectKind.DATA_FILE,
-                        object,
-                        selection.getStoredBytes(),
-                        () -> storage.openObject(object).close());
-                return fetchRows(remoteFile, index, columns, positions, selection);
-            }
-        }
-        try (PagedFile localFile = new PagedFile(storage, object)) {
-            PageIndex index = loadPageIndex(object, localFile);
-            return memory.runTask(
-                    selectPages(index, columns, positions).maxPageBytes(),
-                    () -> decodeRows(index, localFile, columns, positions));
-        }
+        PagedFile pagedFile = PagedFile.openFile(
+                cache, file, positions.length > MAX_LOOKUP_ROW_COUNT ? ReadKind.SCAN : ReadKind.LOOKUP);
+        PageIndex index = pagedFile.index();
+        PageIndex.Selection selection = selectPages(index, columns, positions);
+        return pagedFile.countMissingBytes(selection.pages()) > 0
+                ? fetchRows(pagedFile, index, columns, positions, selection)
+                : memory.runTask(selection.maxPageBytes(), () -> decodeRows(index, pagedFile, columns, positions));
     }
 
     /** See {@link DataFileCache#openColumn}. */
     ColumnSource openColumn(StoredFile file, ColumnDefinition column) {
-        ObjectReference object = file.getDescriptor().getObject();
-        if (readsByRange(object)) {
-            PageIndex index =
-                    loadPageIndex(object, ranges -> storage.getRangeCache().readRanges(object, ranges));
-            PageIndex.Selection selection = index.selectColumn(ParquetFileCache.getColumnName(column), column.type());
-            if (selection.getStoredBytes() <= MAX_FETCHED_COLUMN_BYTES) {
-                ParquetReader.PageSource pages =
-                        fetchPages(ranges -> storage.getRangeCache().readRangesOnce(object, ranges), selection);
-                return consumer -> streamColumn(index, pages, file, column, consumer);
-            }
+        PagedFile pagedFile = PagedFile.openFile(cache, file, ReadKind.SCAN);
+        PageIndex.Selection selection =
+                pagedFile.index().selectColumn(ParquetFileCache.getColumnName(column), column.type());
+        ParquetReader.PageSource pages;
+        if (selection.getStoredBytes() <= MAX_FETCHED_COLUMN_BYTES
+                && pagedFile.countMissingBytes(selection.pages()) > 0) {
+            pages = fetchPages(pagedFile, selection);
+        } else {
+            pagedFile.fetchChunks(List.of(column), 0, PagedFile.countRowGroups(file));
+            pages = pagedFile;
         }
-        storage.openObject(object).close();
-        return consumer -> {
-            try (PagedFile localFile = new PagedFile(storage, object)) {
-                return streamColumn(loadPageIndex(object, localFile), localFile, file, column, consumer);
-            }
-        };
+        return consumer -> streamColumn(pagedFile.index(), pages, file, column, consumer);
     }
 
     private static boolean streamColumn(
@@ -115,35 +86,33 @@ final class PagedRowReader {
         }
     }
 
-    /** Reads all rows from the local copy. */
+    /** Reads all rows. The next row group is fetched while one is decoded. */
     RowStream streamRows(StoredFile file, List<ColumnDefinition> columns) {
-        ObjectReference object = file.getDescriptor().getObject();
-        PagedFile localFile = new PagedFile(storage, object);
-        ParquetReader reader;
-        try {
-            reader = new ParquetReader(loadPageIndex(object, localFile), localFile);
-        } catch (RuntimeException exception) {
-            localFile.close();
-            throw exception;
-        }
+        PagedFile pagedFile = PagedFile.openFile(cache, file, ReadKind.SCAN);
+        ParquetReader reader = new ParquetReader(pagedFile.index(), pagedFile);
         long largeValueBytes = file.getDescriptor().getLargeValueBytesMap().values().stream()
                 .mapToLong(Integer::longValue)
                 .sum();
         int batchRowCount = Math.clamp(MAX_FETCH_BYTES / (largeValueBytes + 1), 1, ParquetWriter.PAGE_ROW_COUNT);
         return new RowStream() {
             private int position;
+            private int fetchedGroupCount;
 
             @Override
             public @Nullable RowBatch readBatch() {
                 int start = position;
                 position = Math.min(file.getRowCount(), start + batchRowCount);
+                for (; (long) fetchedGroupCount * ParquetWriter.ROW_GROUP_ROW_COUNT < position; fetchedGroupCount++) {
+                    pagedFile.fetchChunks(columns, fetchedGroupCount, fetchedGroupCount + 1);
+                    var _ = pagedFile.prefetchChunks(
+                            columns, fetchedGroupCount + 1, fetchedGroupCount + 2, () -> false);
+                }
                 return start == position ? null : readColumns(reader, columns, Indexes.createRange(start, position));
             }
 
             @Override
             public void close() {
                 reader.close();
-                localFile.close();
             }
         };
     }
@@ -181,11 +150,6 @@ final class PagedRowReader {
         return (range, target) -> Objects.requireNonNull(pages.get(range)).get(0, target, 0, range.length());
     }
 
-    private boolean readsByRange(ObjectReference object) {
-        return storage.getTransfers().allowsRangeReads(object)
-                && !storage.getObjectCache().isLoaded(object.getKey());
-    }
-
     /** Returns an index near the middle of {@code positions}, at the start of a page if they have several. */
     private static int findSplitIndex(int[] positions) {
         int middlePage = (positions[0] / ParquetWriter.PAGE_ROW_COUNT
@@ -204,24 +168,6 @@ final class PagedRowReader {
                 return readColumns(reader, columns, positions);
             }
         });
-    }
-
-    private PageIndex loadPageIndex(ObjectReference object, RangeReader file) {
-        return storage.getRangeCache()
-                .loadMetadata(
-                        object,
-                        PageIndex.class,
-                        () -> {
-                            try {
-                                return new PageIndex(file, object.getSizeBytes());
-                            } catch (IOException exception) {
-                                throw new WharfException(
-                                        SqlState.DATA_CORRUPTED,
-                                        "the footer of object %s cannot be parsed".formatted(object.getKey()),
-                                        exception);
-                            }
-                        },
-                        PageIndex::estimateHeapBytes);
     }
 
     private static PageIndex.Selection selectPages(PageIndex index, List<ColumnDefinition> columns, int[] positions) {

@@ -10,26 +10,27 @@ import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.MissingValues;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Reads data files from a node's object cache. */
+/** Reads data files from a node's block cache. */
 public final class ParquetFileCache implements DataFileCache {
     private final TableStorage storage;
+    private final BlockCache cache;
     private final PagedRowReader pagedRows;
 
     public ParquetFileCache(TableStorage storage) {
         this.storage = storage;
-        pagedRows = new PagedRowReader(storage);
+        cache = storage.getBlockCache();
+        pagedRows = new PagedRowReader(cache);
     }
 
     public static List<String> listColumnNames(List<ColumnDefinition> columns) {
@@ -41,16 +42,21 @@ public final class ParquetFileCache implements DataFileCache {
     }
 
     @Override
-    public @Nullable Reservation tryReserveFiles(List<DataFile> files, double maxCapacityFraction) {
-        Map<String, Long> sizesByKey = new HashMap<>();
-        files.forEach(file -> sizesByKey.put(file.getObjectKey(), file.getSizeBytes()));
-        List<LocalObjectCache.Pin> pins = storage.getObjectCache().tryPinObjects(sizesByKey, maxCapacityFraction);
-        return pins == null ? null : () -> pins.forEach(LocalObjectCache.Pin::close);
-    }
-
-    @Override
-    public boolean isCached(DataFile file) {
-        return storage.getObjectCache().isLoaded(file.getObjectKey());
+    public long estimateMissingBytes(DataFile file, List<ColumnDefinition> columns) {
+        StoredFile storedFile = (StoredFile) file;
+        CachedObject cached = cache.findObject(file.getObjectKey());
+        long cachedBytes = cached == null ? 0 : cached.getCachedBytes();
+        if (cachedBytes == file.getSizeBytes()) {
+            return 0;
+        }
+        PageIndex index = cache.findMetadata(storedFile.getDescriptor().getObject(), PageIndex.class);
+        if (index == null) {
+            long meanColumnBytes = file.getSizeBytes() / Math.max(1, storedFile.countColumns());
+            return Math.max(
+                    0, meanColumnBytes * listStoredColumns(file, columns).size() - cachedBytes);
+        }
+        PagedFile pagedFile = new PagedFile(cache, storedFile, index, ReadKind.SCAN);
+        return pagedFile.countMissingBytes(pagedFile.listChunks(columns, 0, PagedFile.countRowGroups(file)));
     }
 
     @Override
@@ -65,27 +71,20 @@ public final class ParquetFileCache implements DataFileCache {
 
     @Override
     public void releaseDiskSpace() {
-        storage.getObjectCache().releaseDiskSpace();
+        cache.getDirectory().releaseDiskSpace();
     }
 
     @Override
-    public void requireVerification() {
-        storage.getObjectCache().requireVerification();
-    }
-
-    @Override
-    public LocalFile openFile(DataFile file) {
-        return storage.openObject(((StoredFile) file).getDescriptor().getObject());
-    }
-
-    @Override
-    public boolean tryDownloadFile(DataFile file, long readBytes) {
-        if (storage.getDownloadPolicy()
-                .admitDownload(
-                        DownloadPolicy.ObjectKind.DATA_FILE, file.getObjectKey(), file.getSizeBytes(), readBytes)) {
-            openFile(file).close();
+    public void fetchColumns(DataFile file, List<ColumnDefinition> columns) {
+        if (file.isPaged() && !cache.isComplete(file.getObjectKey())) {
+            PagedFile.openFile(cache, (StoredFile) file, ReadKind.SCAN)
+                    .fetchChunks(columns, 0, PagedFile.countRowGroups(file));
         }
-        return isCached(file);
+    }
+
+    @Override
+    public FileScan openScan(List<DataFile> files, List<ColumnDefinition> columns) {
+        return new FileScan(cache, files.stream().map(StoredFile.class::cast).toList(), columns);
     }
 
     @Override
@@ -119,35 +118,14 @@ public final class ParquetFileCache implements DataFileCache {
         };
     }
 
-    /** DuckDB verifies no checksum, so the whole file is verified before the first batch and after the last. */
     private RowStream readUnpagedColumns(ObjectReference object, List<ColumnDefinition> columns) {
-        storage.getObjectCache().requireVerification(object.getKey());
-        LocalFile localFile = storage.openObject(object);
-        RowStream source;
-        try {
-            source = storage.getParquetFiles()
-                    .readColumns(localFile.getPath(), listColumnNames(columns), ColumnLists.listColumnTypes(columns));
-        } catch (RuntimeException exception) {
-            localFile.close();
-            throw exception;
-        }
-        return new RowStream() {
-            @Override
-            public @Nullable RowBatch readBatch() {
-                RowBatch batch = source.readBatch();
-                if (batch == null) {
-                    ObjectTransfers.verifyFile(object, localFile.getPath());
-                }
-                return batch;
-            }
-
-            @Override
-            public void close() {
-                try (localFile) {
-                    source.close();
-                }
-            }
-        };
+        return storage.getParquetFiles()
+                .readColumns(
+                        object.getSizeBytes(),
+                        (offset, target) -> cache.copyRanges(
+                                object, List.of(new ByteRange(offset, target.limit())), List.of(target), ReadKind.SCAN),
+                        listColumnNames(columns),
+                        ColumnLists.listColumnTypes(columns));
     }
 
     @Override
@@ -173,7 +151,7 @@ public final class ParquetFileCache implements DataFileCache {
     }
 
     /** Returns those of {@code columns} that {@code file} has, with the types with which it stores them. */
-    private static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {
+    static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {
         return columns.stream()
                 .flatMap(column -> Stream.ofNullable(file.findStatistics(column.id()))
                         .map(statistics ->

@@ -6,6 +6,10 @@ public record ByteRange(long offset, int length) {
         return new ByteRange(offset, Math.toIntExact(endOffset - offset));
     }
 
+    public boolean overlapsRange(ByteRange other) {
+        return offset < other.getEndOffset() && other.offset < getEndOffset();
+    }
+
     public long getEndOffset() {
         return offset + length;
     }

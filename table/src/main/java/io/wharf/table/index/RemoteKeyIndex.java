@@ -1,8 +1,8 @@
 package io.wharf.table.index;
 
 import io.wharf.table.TableStorage;
-import io.wharf.table.cache.DownloadPolicy.ObjectKind;
-import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.cache.CachedObject;
+import io.wharf.table.cache.MappedIndexes;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.key.KeyIndex;
@@ -33,7 +33,7 @@ public final class RemoteKeyIndex {
     private final TableStorage storage;
     private final ObjectReference object;
     private final AtomicLong missCount = new AtomicLong();
-    private volatile LocalObjectCache.@Nullable Entry filterEntry;
+    private volatile @Nullable CachedObject filterEntry;
 
     public RemoteKeyIndex(StoredFile file) {
         this.file = file;
@@ -60,13 +60,12 @@ public final class RemoteKeyIndex {
         }
         long readBytes = ROUND_TRIP_BYTES + (long) codes.size() * ObjectTrailer.BLOCK_BYTES;
         if (codes.size() == codeLimit
-                || storage.getDownloadPolicy()
-                        .admitDownload(ObjectKind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
+                || storage.getMappedIndexes()
+                        .admitMapping(
+                                MappedIndexes.Kind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
             return Optional.of(file.loadKeyIndex());
         }
-        storage.getDownloadPolicy().recordRead(ObjectKind.KEY_INDEX, object, readBytes, () -> {
-            var _ = file.loadKeyIndex();
-        });
+        storage.getMappedIndexes().recordRead(object, readBytes, file::loadKeyIndex);
         Optional<KeyIndex> subset = new KeyIndexReader(this::readRanges, file.getRowCount())
                 .readSubset(codes.longStream().sorted().toArray(), isDeleted);
         if (subset.isEmpty()) {
@@ -80,27 +79,27 @@ public final class RemoteKeyIndex {
         ByteRange range = KeyIndexReader.getFilterRange(file.getRowCount());
         String cacheKey = object.getKey() + "#filter";
         if (file.hasDenseKeys()
-                || !storage.getDownloadPolicy()
-                        .admitDownload(ObjectKind.BLOOM_FILTER, cacheKey, range.length(), range.length())) {
+                || !storage.getMappedIndexes()
+                        .admitMapping(MappedIndexes.Kind.BLOOM_FILTER, cacheKey, range.length(), range.length())) {
             return null;
         }
-        LocalObjectCache cache = storage.getObjectCache();
-        KeyIndex filter = cache.mapIndex(() -> cache.downloadObject(
-                cacheKey,
-                range.length(),
-                LocalObjectCache.createLoader(
-                        cacheKey, () -> readRanges(List.of(range)).getFirst())));
-        filterEntry = cache.findEntry(cacheKey);
+        KeyIndex filter = storage.getMappedIndexes()
+                .mapDerivedIndex(
+                        cacheKey,
+                        () -> storage.getObjectReader()
+                                .readRangesOnce(object, List.of(range))
+                                .getFirst());
+        filterEntry = storage.getBlockCache().findObject(cacheKey);
         return filter;
     }
 
     private @Nullable KeyIndex findMappedFilter() {
-        LocalObjectCache.Entry entry = filterEntry;
+        CachedObject entry = filterEntry;
         return entry == null ? null : entry.findMappedIndex();
     }
 
     private List<ByteBuffer> readRanges(List<ByteRange> ranges) {
-        return storage.getRangeCache().readRanges(object, ranges);
+        return storage.getObjectReader().readRanges(object, ranges);
     }
 
     private static LongArrayList collectCodes(ProbeKeys keys, @Nullable KeyIndex filter, int maxCount) {

@@ -25,7 +25,7 @@ public final class PageIndex {
     private static final int FOOTER_SUFFIX_BYTES = 8;
 
     private static final int HEAP_BYTES_PER_PAGE = 28;
-    private static final int HEAP_BYTES_PER_LEAF = 512;
+    private static final int HEAP_BYTES_PER_LEAF = 768;
 
     /**
      * What a read of some rows needs.
@@ -40,6 +40,7 @@ public final class PageIndex {
 
     /** {@code compressionRatio} is the mean of the chunk's pages. */
     record Chunk(
+            ByteRange range,
             boolean compressed,
             double compressionRatio,
             @Nullable ByteRange dictionary) {}
@@ -178,6 +179,14 @@ public final class PageIndex {
         return selectPages(List.of(name), List.of(type), firstRows);
     }
 
+    /** Returns the chunks of a column in the row groups from {@code startGroup} to before {@code endGroup}, which may exceed their count. */
+    public List<ByteRange> listChunks(String name, SqlType type, int startGroup, int endGroup) {
+        return listLeaves(name, type).stream()
+                .flatMap(leaf -> leaf.chunks.stream().limit(endGroup).skip(startGroup))
+                .map(Chunk::range)
+                .toList();
+    }
+
     private List<LeafPages> listLeaves(String name, SqlType type) {
         int firstLeafIndex = schema.getFirstLeafIndex(name);
         return leaves.subList(
@@ -200,7 +209,11 @@ public final class PageIndex {
     }
 
     private static Chunk describeChunk(ColumnMetaData column) {
+        long offset = column.isSetDictionary_page_offset()
+                ? column.getDictionary_page_offset()
+                : column.getData_page_offset();
         return new Chunk(
+                ByteRange.createRange(offset, offset + column.getTotal_compressed_size()),
                 column.getCodec() == CompressionCodec.ZSTD,
                 (double) column.getTotal_uncompressed_size() / (double) column.getTotal_compressed_size(),
                 column.isSetDictionary_page_offset()

@@ -39,7 +39,7 @@ public final class ParquetWriter {
     public static final int SHORT_PAGE_ROW_COUNT = PAGE_ROW_COUNT / 5;
 
     private static final int PAGES_PER_ROW_GROUP = 6;
-    static final int ROW_GROUP_ROW_COUNT = PAGES_PER_ROW_GROUP * PAGE_ROW_COUNT;
+    public static final int ROW_GROUP_ROW_COUNT = PAGES_PER_ROW_GROUP * PAGE_ROW_COUNT;
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final int OUTPUT_BUFFER_BYTES = 1 << 18;
 

@@ -11,8 +11,8 @@ import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.SegmentData;
 import io.wharf.table.TableStorage;
-import io.wharf.table.cache.DownloadPolicy;
-import io.wharf.table.cache.LocalObjectCache;
+import io.wharf.table.cache.CachedObject;
+import io.wharf.table.cache.MappedIndexes;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.RemoteKeyIndex;
@@ -48,7 +48,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     /** Several times the size of the descriptor, and not counted, so the collector may drop them. */
     private volatile @Nullable SoftReference<Map<Integer, ColumnStatistics>> statistics;
 
-    private volatile LocalObjectCache.@Nullable Entry keyIndexEntry;
+    private volatile @Nullable CachedObject keyIndexEntry;
     private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
 
     public StoredFile(
@@ -116,21 +116,21 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     /** Returns the key index if using it needs no download. */
     public @Nullable KeyIndex findMappedKeyIndex() {
-        LocalObjectCache.Entry entry = keyIndexEntry;
+        CachedObject entry = keyIndexEntry;
         KeyIndex index = entry == null ? null : entry.findMappedIndex();
         if (index != null) {
             return index;
         }
         // Another instance of this file, such as the announced one, may have mapped the index.
-        entry = storage.getObjectCache().findEntry(getKeyIndexCacheKey());
+        entry = storage.getBlockCache().findObject(getKeyIndexCacheKey());
         keyIndexEntry = entry;
         return entry == null ? null : entry.findMappedIndex();
     }
 
-    /** Returns whether this node has the file or its key index. */
+    /** Returns whether this node has blocks of the file or of its key index. */
     public boolean isCached() {
-        return storage.getObjectCache().findEntry(getObjectKey()) != null
-                || storage.getObjectCache().findEntry(getKeyIndexCacheKey()) != null;
+        return storage.getBlockCache().findObject(getObjectKey()) != null
+                || storage.getBlockCache().findObject(getKeyIndexCacheKey()) != null;
     }
 
     /** Tables that share the file may give a column that it lacks different types and values. */
@@ -200,12 +200,20 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public @Nullable ColumnStatistics findStatistics(int columnId) {
+        return decodeStatistics().get(columnId);
+    }
+
+    public int countColumns() {
+        return decodeStatistics().size();
+    }
+
+    private Map<Integer, ColumnStatistics> decodeStatistics() {
         Map<Integer, ColumnStatistics> decoded = findDecodedStatistics();
         if (decoded == null) {
             decoded = FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
             statistics = new SoftReference<>(decoded);
         }
-        return decoded.get(columnId);
+        return decoded;
     }
 
     private @Nullable Map<Integer, ColumnStatistics> findDecodedStatistics() {
@@ -248,10 +256,10 @@ public final class StoredFile implements DataFile, SegmentRows {
         if (index != null) {
             return index;
         }
-        return storage.getObjectCache()
-                .mapIndex(() -> hasStoredKeyIndex(descriptor, keyColumns)
-                        ? storage.openObject(descriptor.getKeyIndex().getObject())
-                        : openLocalKeyIndex());
+        return hasStoredKeyIndex(descriptor, keyColumns)
+                ? storage.getMappedIndexes()
+                        .mapStoredIndex(descriptor.getKeyIndex().getObject())
+                : storage.getMappedIndexes().mapDerivedIndex(getKeyIndexCacheKey(), this::computeKeyIndex);
     }
 
     /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
@@ -268,8 +276,8 @@ public final class StoredFile implements DataFile, SegmentRows {
     /** Loads the key index if it fits beside those in use, and otherwise its Bloom filter if that does. Returns whether either did. */
     public boolean warmKeyIndex() {
         long sizeBytes = descriptor.getKeyIndex().getObject().getSizeBytes();
-        if (storage.getDownloadPolicy()
-                .admitDownload(DownloadPolicy.ObjectKind.KEY_INDEX, getKeyIndexCacheKey(), sizeBytes, sizeBytes)) {
+        if (storage.getMappedIndexes()
+                .admitMapping(MappedIndexes.Kind.KEY_INDEX, getKeyIndexCacheKey(), sizeBytes, sizeBytes)) {
             var _ = loadKeyIndex();
             return true;
         }
@@ -277,9 +285,9 @@ public final class StoredFile implements DataFile, SegmentRows {
     }
 
     private boolean readsKeyIndexByRange() {
-        return storage.getTransfers().allowsRangeReads(descriptor.getKeyIndex().getObject())
+        return ObjectTrailer.hasTrailer(descriptor.getKeyIndex().getObject())
                 && hasStoredKeyIndex(descriptor, keyColumns)
-                && !storage.getObjectCache().isLoaded(getKeyIndexCacheKey());
+                && !storage.getBlockCache().isComplete(getKeyIndexCacheKey());
     }
 
     private RemoteKeyIndex getRemoteKeyIndex() {
@@ -291,14 +299,10 @@ public final class StoredFile implements DataFile, SegmentRows {
         return index;
     }
 
-    private LocalObjectCache.Pin openLocalKeyIndex() {
-        String cacheKey = getKeyIndexCacheKey();
-        return storage.getObjectCache().openObject(cacheKey, LocalObjectCache.createLoader(cacheKey, () -> {
-            RowBatch keys = RowBatch.concatenate(
-                    ColumnLists.listColumnTypes(keyColumns),
-                    readColumns(keyColumns).readAllBatches());
-            return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
-        }));
+    private ByteBuffer computeKeyIndex() {
+        RowBatch keys = RowBatch.concatenate(
+                ColumnLists.listColumnTypes(keyColumns), readColumns(keyColumns).readAllBatches());
+        return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
     }
 
     @Override

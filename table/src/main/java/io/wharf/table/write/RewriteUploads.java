@@ -27,7 +27,7 @@ final class RewriteUploads {
         discarded = true;
         try {
             for (String key = keys.poll(); key != null; key = keys.poll()) {
-                storage.getObjectCache().evictObject(key);
+                storage.getBlockCache().evictObject(key);
                 storage.getTransfers().deleteObject(key);
             }
         } catch (StoreUnavailableException _) {

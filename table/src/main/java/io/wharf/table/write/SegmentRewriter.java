@@ -70,7 +70,7 @@ public final class SegmentRewriter {
                                 .formatted(table.name(), writtenRowCount, liveIds.size()));
             }
         }
-        finishedObjects.forEach(object -> storage.getObjectCache().evictObject(object.getKey()));
+        finishedObjects.forEach(object -> storage.getBlockCache().evictObject(object.getKey()));
         return rewrite.build();
     }
 

@@ -137,9 +137,17 @@ class PagedLayoutTest {
                 IntStream.range(0, writer.getRowGroupCount())
                         .mapToObj(writer::encodeRowGroup)
                         .toList());
+        byte[] content = Files.readAllBytes(file);
 
         RowBatch scanned = RowBatch.concatenate(
-                types, new ParquetFiles(duckDb).readColumns(file, names, types).readAllBatches());
+                types,
+                new ParquetFiles(duckDb)
+                        .readColumns(
+                                content.length,
+                                (offset, target) -> target.put(0, content, (int) offset, target.limit()),
+                                names,
+                                types)
+                        .readAllBatches());
         int[] sample = new Random(1).ints(300, 0, rowCount).sorted().toArray();
         try (FileChannel channel = FileChannel.open(file);
                 ParquetReader reader = new ParquetReader(

@@ -117,7 +117,7 @@ final class ColdLookups {
         if (detectCongestion(enqueueTimeNanos)) {
             boolean isAmortized = recordRead(file, demand, System.nanoTime() - enqueueTimeNanos, 0);
             CompletableFuture<Void> transfer = transfers.get(file);
-            if (transfer != null && !cache.getFiles().isCached(file.getFile())) {
+            if (transfer != null && !hasCachedBlocks(file, demand.uses())) {
                 return transfer.thenApplyAsync(
                         _ -> readFileRows(file, rows, demand, cancellation),
                         cache.getPools().getRowReaders());
@@ -154,7 +154,7 @@ final class ColdLookups {
         long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
         if (recordRead(file, demand, System.nanoTime() - startNanos, cpuNanos)
                 && transfers.containsKey(file)
-                && cache.getFiles().isCached(file.getFile())) {
+                && hasCachedBlocks(file, demand.uses())) {
             // A frequently read file gets priority over the queued ones, and its columns load in parallel.
             var _ = file.requestStructures(demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true));
         }
@@ -201,7 +201,15 @@ final class ColdLookups {
         return fileReadNanos >= loadNanos;
     }
 
-    /** Downloads the file if the lookups need much of it, and then builds {@code uses} if {@code isLoadAdmitted} still holds. A failure is ignored. */
+    private boolean hasCachedBlocks(FileStructures file, List<ColumnUse> uses) {
+        return cache.getFiles().estimateMissingBytes(file.getFile(), listColumns(uses)) == 0;
+    }
+
+    static List<ColumnDefinition> listColumns(List<ColumnUse> uses) {
+        return uses.stream().map(ColumnUse::column).toList();
+    }
+
+    /** Fetches the columns of {@code uses}, and then builds those if {@code isLoadAdmitted} still holds. A failure is ignored. */
     private synchronized boolean tryStartLoad(
             FileStructures file, List<ColumnUse> uses, BooleanSupplier isLoadAdmitted) {
         if (transfers.containsKey(file) || !transferPermits.tryAcquire()) {
@@ -219,7 +227,10 @@ final class ColdLookups {
         };
         LoaderPools pools = cache.getPools();
         var _ = CompletableFuture.supplyAsync(
-                        () -> cache.getFiles().tryDownloadFile(file.getFile(), file.estimateMissingBytes(uses)),
+                        () -> {
+                            cache.getFiles().fetchColumns(file.getFile(), listColumns(uses));
+                            return hasCachedBlocks(file, uses);
+                        },
                         pools.getBackgroundLoaders())
                 .thenCompose(isCached -> {
                     if (isCached) {

@@ -2,6 +2,7 @@ package io.wharf.executor.local.cache;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.table.cache.ReadStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -52,7 +53,9 @@ final class LazyStructure<T> {
         PendingBuild<T> pending = pendingBuild;
         CompletableFuture<T> result = pending == null ? new CompletableFuture<>() : pending.result;
         if (pending == null || sizeClass < pending.sizeClass) {
-            var _ = result.completeAsync(this::runPendingBuild, build -> loaders.queueAwaitedBuild(sizeClass, build));
+            var _ = result.completeAsync(
+                    ReadStatistics.propagateScope(this::runPendingBuild),
+                    build -> loaders.queueAwaitedBuild(sizeClass, build));
             pendingBuild = new PendingBuild<>(result, sizeClass);
         }
         return result;

@@ -3,6 +3,7 @@ package io.wharf.executor.local.cache;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.common.MemoryLimiter;
+import io.wharf.table.cache.ReadStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +83,7 @@ final class LoaderPools implements AutoCloseable {
 
     /** Returns the threads that read single rows, which must not queue behind whole columns. */
     Executor getRowReaders() {
-        return rowReaders;
+        return ReadStatistics.wrapExecutor(rowReaders);
     }
 
     /** Returns the few threads that decode downloaded files, whose lookups are already fairly fast. */

@@ -295,7 +295,7 @@ public final class TableCache {
             if (reader.getStructures() instanceof FileStructures structures) {
                 DataFile file = structures.getFile();
                 structureBytes += structures.estimateSizeBytes(uses, _ -> true);
-                downloadBytes += cache.getFiles().isCached(file) ? 0 : file.getSizeBytes();
+                downloadBytes += cache.getFiles().estimateMissingBytes(file, ColdLookups.listColumns(uses));
             }
         }
         boolean indexed = uses.stream()

@@ -35,8 +35,7 @@ final class SummaryFixture implements AutoCloseable {
     SummaryFixture(Path directory, long seed, SummaryCache.Settings settings) {
         database = new MutatingDatabase(directory, seed);
         general = new GeneralExecutor(
-                database.getFileCache(),
-                GeneralExecutorSettings.createDefault(directory, directory.resolve("general")));
+                database.getFileCache(), GeneralExecutorSettings.createDefault(directory.resolve("general")));
         local = new LocalExecutor(
                 general,
                 database.getFileCache(),

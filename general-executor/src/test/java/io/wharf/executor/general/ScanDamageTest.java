@@ -2,8 +2,6 @@ package io.wharf.executor.general;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cached file changes without a new modification time, before a scan of a table that exceeds the cache. */
 @Tag("slow")
-class StreamedScanDamageTest {
+class ScanDamageTest {
     private static final String QUERY = "SELECT sum((value * 1000000)::bigint) FROM samples";
 
     @Test
@@ -36,12 +34,7 @@ class StreamedScanDamageTest {
             assertThat(database.runQuery(QUERY + " WHERE file_index < 4")).isNotEqualTo(expectedSum);
             damageFiles(directory.resolve("objects"));
 
-            assertThat(database.explainQuery(QUERY).get(1)).endsWith("streamed");
-            try {
-                assertThat(database.runQuery(QUERY)).isEqualTo(expectedSum);
-            } catch (WharfException e) {
-                assertThat(e.getSqlState()).isEqualTo(SqlState.DATA_CORRUPTED);
-            }
+            assertThat(database.runQuery(QUERY)).isEqualTo(expectedSum);
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.cache.ReadStatistics;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,19 +20,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares scans of a table that is several times the cache with scans of the same rows in a cache that holds them. */
 @Tag("slow")
-class StreamedScanTest {
+class ColdScanTest {
     private static final int FILE_COUNT = 24;
     private static final long CACHE_BYTES = 1 << 20;
-    private static TestDatabase streamed;
+    private static TestDatabase uncached;
     private static TestDatabase cached;
     private static Path cacheDirectory;
 
     @BeforeAll
     static void createTables(@TempDir Path directory) {
-        cacheDirectory = directory.resolve("streamed/objects");
-        streamed = new TestDatabase(directory.resolve("streamed"), CACHE_BYTES, settings -> settings);
+        cacheDirectory = directory.resolve("uncached/objects");
+        uncached = new TestDatabase(directory.resolve("uncached"), CACHE_BYTES, settings -> settings);
         cached = new TestDatabase(directory.resolve("cached"), settings -> settings);
-        for (TestDatabase database : List.of(streamed, cached)) {
+        for (TestDatabase database : List.of(uncached, cached)) {
             database.executeStatement("CREATE TABLE t (id int, code text, price numeric, waits interval[])");
             for (int first = 0; first < FILE_COUNT * 10_000; first += 10_000) {
                 database.executeStatement("""
@@ -46,7 +47,7 @@ class StreamedScanTest {
 
     @AfterAll
     static void closeDatabases() {
-        streamed.close();
+        uncached.close();
         cached.close();
     }
 
@@ -61,18 +62,16 @@ class StreamedScanTest {
                 "WITH RECURSIVE r(i) AS (SELECT 10 UNION ALL SELECT id FROM r, t WHERE id = i + 1 AND i < 13) SELECT * FROM r"
             })
     void givesTheAnswersOfACachedTable(String sql) {
-        assertThat(streamed.explainQuery(sql).get(1)).endsWith("streamed");
-        assertThat(cached.explainQuery(sql).get(1)).endsWith("rows");
-        assertThat(streamed.runQuery(sql)).isEqualTo(cached.runQuery(sql));
+        assertThat(uncached.runQuery(sql)).isEqualTo(cached.runQuery(sql));
     }
 
     @Test
     void keepsTheCacheWithinItsCapacity() throws InterruptedException {
         assertThat(cached.getCacheSizeBytes()).isGreaterThan(3 * CACHE_BYTES);
         CompletableFuture<String> result =
-                CompletableFuture.supplyAsync(() -> streamed.runQuery("SELECT count(DISTINCT code) FROM t"));
+                CompletableFuture.supplyAsync(() -> uncached.runQuery("SELECT count(DISTINCT code) FROM t"));
         while (!result.isDone()) {
-            assertThat(streamed.getCacheSizeBytes()).isLessThanOrEqualTo(CACHE_BYTES * 11 / 10);
+            assertThat(uncached.getCacheSizeBytes()).isLessThanOrEqualTo(CACHE_BYTES * 11 / 10);
             Thread.sleep(1);
         }
         assertThat(result.join()).isEqualTo(cached.runQuery("SELECT count(DISTINCT code) FROM t"));
@@ -80,18 +79,36 @@ class StreamedScanTest {
     }
 
     @Test
-    void failedAndAbandonedScansReleaseTheirFiles() throws InterruptedException {
-        assertThatThrownBy(() -> streamed.runQuery("SELECT sum(1 / (id - 100000)) FROM t"))
+    void scanSucceedsAfterFailedAndAbandonedOnes() {
+        assertThatThrownBy(() -> uncached.runQuery("SELECT sum(1 / (id - 100000)) FROM t"))
                 .hasMessage("division by zero");
-        try (RowStream rows = streamed.startQuery("SELECT code FROM t, generate_series(1, 100)", new Cancellation())) {
+        try (RowStream rows = uncached.startQuery("SELECT code FROM t, generate_series(1, 100)", new Cancellation())) {
             assertThat(rows.readBatch()).isNotNull();
         }
-        // Four files can be pinned together only if the scans have released theirs.
         String sql = "SELECT max(code) FROM t WHERE id BETWEEN 100000 AND 139999";
-        for (int attempt = 0; attempt < 500 && streamed.explainQuery(sql).get(1).endsWith("streamed"); attempt++) {
-            Thread.sleep(20);
+        assertThat(uncached.runQuery(sql)).isEqualTo(cached.runQuery(sql));
+    }
+
+    @Test
+    void fetchesOnlyTheScannedColumnsOnce(@TempDir Path directory) {
+        try (TestDatabase database = new TestDatabase(directory, 1 << 30, 250_000, settings -> settings)) {
+            database.executeStatement("CREATE TABLE t (a float8, b float8, c text, d text)");
+            database.executeStatement(
+                    "INSERT INTO t SELECT random(), random(), md5(i::text), md5((-i)::text) FROM generate_series(1, 400000) i");
+            String sql = "SELECT max(a), max(b) FROM t";
+            String expected = database.runQuery(sql);
+            database.clearCache();
+            long columnBytes = 2 * 400_000 * Double.BYTES;
+
+            ReadStatistics coldReads = new ReadStatistics();
+            assertThat(coldReads.measureReads(() -> database.runQuery(sql))).isEqualTo(expected);
+            assertThat(coldReads.getFetchedBytes()).isBetween(columnBytes * 8 / 10, columnBytes * 12 / 10);
+
+            ReadStatistics warmReads = new ReadStatistics();
+            assertThat(warmReads.measureReads(() -> database.runQuery(sql))).isEqualTo(expected);
+            assertThat(warmReads.getFetchedBytes()).isZero();
+            assertThat(warmReads.getReadBytes()).isGreaterThan(columnBytes * 8 / 10);
         }
-        assertThat(streamed.explainQuery(sql).get(1)).contains("5 of").endsWith("rows");
     }
 
     @Test

@@ -1,0 +1,89 @@
+package io.wharf.table.cache;
+
+import io.wharf.table.encoding.ByteRange;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
+import java.util.List;
+
+/** A sparse file that holds some blocks of an object, each at its own offset. Any process may read it without a lock. */
+record BlockFile(Path path) {
+    /** A step is verified while it is in the CPU's cache. It also bounds the direct buffer that the JDK keeps for each thread. */
+    private static final int STEP_BYTES = 8 * Blocks.BLOCK_BYTES;
+
+    /**
+     * Fills {@code target} with the bytes at {@code offset}, except for the returned blocks, which are unreadable, do not match
+     * their checksums, or are not {@code eligible}.
+     */
+    BitSet readBytes(BlockChecksums checksums, BitSet eligible, long offset, ByteBuffer target) {
+        BitSet missing = Blocks.selectBlocks(List.of(new ByteRange(offset, target.limit())));
+        if (!missing.intersects(eligible)) {
+            return missing;
+        }
+        long endOffset = offset + target.limit();
+        try (FileChannel channel = FileChannel.open(path)) {
+            for (int start = eligible.nextSetBit(Blocks.getIndex(offset));
+                    start >= 0 && start < Blocks.countBlocks(endOffset); ) {
+                int wholeBlockCount = start < Blocks.countBlocks(offset)
+                        ? 0
+                        : Math.min(eligible.nextClearBit(start), Blocks.getIndex(endOffset)) - start;
+                int blockCount = Math.clamp(wholeBlockCount, 1, STEP_BYTES / Blocks.BLOCK_BYTES);
+                ByteRange range = Blocks.getRange(start, start + blockCount, checksums.objectBytes());
+                ByteBuffer content = wholeBlockCount == 0
+                        ? ByteBuffer.allocate(range.length())
+                        : target.slice((int) (range.offset() - offset), range.length());
+                readFully(channel, range.offset(), content);
+                for (int index = 0; index < blockCount; index++) {
+                    missing.set(
+                            start + index, !checksums.matchesBlock(start + index, Blocks.sliceBlock(content, index)));
+                }
+                if (wholeBlockCount == 0) {
+                    Blocks.copyOverlap(content, range.offset(), target, offset);
+                }
+                start = eligible.nextSetBit(start + blockCount);
+            }
+        } catch (IOException _) {
+            // The file was evicted, or the disk has failed. The remaining blocks are missing.
+        }
+        return missing;
+    }
+
+    ByteBuffer readUnverifiedRange(ByteRange range) {
+        try (FileChannel channel = FileChannel.open(path)) {
+            ByteBuffer content = ByteBuffer.allocate(range.length());
+            readFully(channel, range.offset(), content);
+            return content;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    void writeRanges(List<ByteRange> ranges, List<ByteBuffer> contents) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            for (int index = 0; index < ranges.size(); index++) {
+                ByteRange range = ranges.get(index);
+                for (int count = 0; count < range.length(); ) {
+                    count += channel.write(
+                            contents.get(index).slice(count, Math.min(STEP_BYTES, range.length() - count)),
+                            range.offset() + count);
+                }
+            }
+        }
+    }
+
+    private static void readFully(FileChannel channel, long offset, ByteBuffer target) throws IOException {
+        for (int count = 0; count < target.limit(); ) {
+            int stepCount =
+                    channel.read(target.slice(count, Math.min(STEP_BYTES, target.limit() - count)), offset + count);
+            if (stepCount < 0) {
+                throw new EOFException("the file ends before offset " + (offset + target.limit()));
+            }
+            count += stepCount;
+        }
+    }
+}
