@@ -1,5 +1,7 @@
 package io.wharf.data;
 
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ public record SqlType(
     public static final SqlType JSON = of(TypeKind.JSON);
     public static final SqlType JSONB = of(TypeKind.JSONB);
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
+
+    private static final @Nullable SqlType[] TYPES_BY_OID = indexTypesByOid();
 
     public static SqlType of(TypeKind kind) {
         return of(kind, UNSPECIFIED);
@@ -97,12 +101,17 @@ public record SqlType(
 
     /** Returns the type without modifiers that has {@code oid}. */
     public static Optional<SqlType> findByOid(int oid) {
-        for (TypeKind kind : TypeKind.values()) {
-            if (kind != TypeKind.ARRAY && oid != 0 && (kind.getOid() == oid || kind.getArrayOid() == oid)) {
-                return Optional.of(kind.getOid() == oid ? of(kind) : createArray(of(kind)));
-            }
-        }
-        return Optional.empty();
+        return Optional.ofNullable(oid > 0 && oid < TYPES_BY_OID.length ? TYPES_BY_OID[oid] : null);
+    }
+
+    private static @Nullable SqlType[] indexTypesByOid() {
+        List<SqlType> types = Stream.of(TypeKind.values())
+                .filter(kind -> kind != TypeKind.ARRAY)
+                .flatMap(kind -> Stream.of(of(kind), createArray(of(kind))))
+                .toList();
+        @Nullable SqlType[] typesByOid = new SqlType[types.stream().mapToInt(SqlType::getOid).max().orElseThrow() + 1];
+        types.reversed().forEach(type -> typesByOid[type.getOid()] = type);
+        return typesByOid;
     }
 
     /** Returns the modifiers as {@code pg_attribute.atttypmod} encodes them. */

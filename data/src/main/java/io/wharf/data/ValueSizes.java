@@ -9,6 +9,11 @@ public final class ValueSizes {
     /** The size of a small value with its reference. */
     public static final int BOXED_VALUE_BYTES = 32;
 
+    /** A parameter of an execution that is no SQL value. */
+    public interface Sized {
+        long getSizeBytes();
+    }
+
     private ValueSizes() {}
 
     public static long estimateSizeBytes(@Nullable Object value) {
@@ -33,7 +38,9 @@ public final class ValueSizes {
             contentBytes = Math.max(number.precision(), Math.abs(number.scale()));
         } else if (value instanceof List<?> elements) {
             contentBytes = (long) BOXED_VALUE_BYTES * elements.size();
-        }
+ } else if (value instanceof Sized sized) {
+ contentBytes = sized.getSizeBytes();
+ }
         return BOXED_VALUE_BYTES + contentBytes;
     }
 }

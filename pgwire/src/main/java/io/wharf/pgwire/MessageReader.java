@@ -1,5 +1,7 @@
 package io.wharf.pgwire;
 
+import com.google.common.primitives.Chars;
+import com.google.common.primitives.Ints;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -147,11 +149,13 @@ final class MessageReader {
     }
 
     int readUnsignedShort() {
-        return readByte() << 8 | readByte();
+        int offset = skipBytes(Short.BYTES);
+ return Chars.fromBytes(buffer[offset], buffer[offset + 1]);
     }
 
     int readInt() {
-        return readUnsignedShort() << 16 | readUnsignedShort();
+        int offset = skipBytes(Integer.BYTES);
+ return Ints.fromBytes(buffer[offset], buffer[offset + 1], buffer[offset + 2], buffer[offset + 3]);
     }
 
     String readText(int length) {

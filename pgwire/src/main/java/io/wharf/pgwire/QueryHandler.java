@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import io.wharf.data.format.EncodedValues;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
@@ -215,7 +216,7 @@ final class QueryHandler implements AutoCloseable {
         String statementName = reader.readString();
         PreparedStatement statement = getStatement(statementName);
         List<@Nullable Object> parameters =
-                readParameters(statementName, statement == null ? List.of() : statement.getParameterTypes());
+                readParameters(statementName, statement);
         List<ResultColumn> columns = statement == null ? null : statement.getResultColumns();
         FormatCodes resultFormats =
                 FormatCodes.readCodes(reader, columns == null ? 0 : columns.size(), "result columns");
@@ -427,7 +428,8 @@ final class QueryHandler implements AutoCloseable {
         }
     }
 
-    private List<@Nullable Object> readParameters(String statementName, List<SqlType> types) {
+    private List<@Nullable Object> readParameters(String statementName, @Nullable PreparedStatement statement) {
+ List<SqlType> types = statement == null ? List.of() : statement.getParameterTypes();
         FormatCodes formats = FormatCodes.readCodes(reader, types.size(), "parameters");
         int parameterCount = reader.readUnsignedShort();
         if (parameterCount != types.size()) {
@@ -435,27 +437,30 @@ final class QueryHandler implements AutoCloseable {
                     "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
                             .formatted(parameterCount, statementName, types.size()));
         }
-        ZoneId timeZone = session.getTimeZone();
-        List<@Nullable Object> parameters = new ArrayList<>(parameterCount);
-        for (int index = 0; index < parameterCount; index++) {
-            int length = reader.readInt();
-            try {
+        int[] offsets = new int[parameterCount];
+        int[] lengths = new int[parameterCount];
+        EncodedValues encoded = new EncodedValues(reader.getBuffer(), offsets, lengths, formats::isBinary, session.getTimeZone());
+        int index = 0;
+        try {
+            for (; index < parameterCount; index++) {
+                lengths[index] = reader.readInt();
                 if (types.get(index).kind() == TypeKind.ARRAY) {
-                    reader.reserveArray(length, formats.isBinary(index));
+                    reader.reserveArray(lengths[index], formats.isBinary(index));
                 }
-                if (length == -1) {
-                    parameters.add(null);
-                } else if (formats.isBinary(index)) {
-                    parameters.add(BinaryFormat.parseValue(
-                            reader.getBuffer(), reader.skipBytes(length), length, types.get(index)));
-                } else {
-                    parameters.add(TextFormat.parseValue(reader.readText(length), types.get(index), timeZone));
-                }
-            } catch (WharfException error) {
-                throw error.withContext("parameter $" + (index + 1));
+                offsets[index] = reader.skipBytes(lengths[index] == -1 ? 0 : lengths[index]);
             }
+            List<@Nullable Object> decoded = statement == null ? null : statement.tryDecodeParameters(encoded);
+            if (decoded != null) {
+                return decoded;
+            }
+            List<@Nullable Object> parameters = new ArrayList<>(parameterCount);
+            for (index = 0; index < parameterCount; index++) {
+                parameters.add(encoded.parseValue(index, types.get(index)));
+            }
+            return parameters;
+        } catch (WharfException error) {
+            throw error.withContext("parameter $" + (index + 1));
         }
-        return parameters;
     }
 
     /** Reads the byte that says whether Describe or Close names a portal or a statement. */

@@ -61,6 +61,10 @@ public final class BinaryFormat {
             builder.appendLong(parseLong(bytes, offset, length, type));
         } else if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR) {
             TextFormat.appendValue(bytes, offset, length, builder, ZoneOffset.UTC);
+        } else if (type.kind() == TypeKind.JSONB && length > 0 && bytes[offset] == JSONB_VERSION) {
+            TextFormat.appendValue(bytes, offset + 1, length - 1, builder, ZoneOffset.UTC);
+        } else if (type.kind() == TypeKind.UUID && length == 2 * Long.BYTES) {
+            builder.appendBytes(bytes, offset, length);
         } else {
             builder.appendValue(parseValue(bytes, offset, length, type));
         }
@@ -112,7 +116,7 @@ public final class BinaryFormat {
         return type.kind() != TypeKind.NUMERIC && type.getVectorKind() == VectorKind.LONG;
     }
 
-    private static long parseLong(byte[] bytes, int offset, int length, SqlType type) {
+    static long parseLong(byte[] bytes, int offset, int length, SqlType type) {
         if (length != type.kind().getStorageLength()) {
             throw createFormatError(type);
         }

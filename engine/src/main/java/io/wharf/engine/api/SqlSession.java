@@ -1,5 +1,6 @@
 package io.wharf.engine.api;
 
+import io.wharf.data.format.EncodedValues;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowStream;
 import io.wharf.sql.command.ResultColumn;
@@ -32,6 +33,14 @@ public interface SqlSession extends AutoCloseable {
         /** Returns whether the statement is a query that writes nothing. */
         default boolean isQuery() {
             return false;
+        }
+
+        /**
+         * Returns the parameters of an execution in a form that only the session understands, or null if the caller must box
+         * them. The result does not refer to the bytes of {@code parameters}.
+         */
+        default @Nullable List<@Nullable Object> tryDecodeParameters(EncodedValues parameters) {
+            return null;
         }
 
         /** Returns the heap of the statement's plan. */

@@ -1,5 +1,7 @@
 package io.wharf.engine.session;
 
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.ast.ListedRows;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
@@ -80,12 +82,21 @@ final class CommandExecutor {
                 catalog,
                 session.settings.getValues(),
                 new SearchPathFilter(session.access, false),
-                environment -> new StatementHandle(
-                        statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
-        if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
+                environment -> createHandle(statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
+if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
         return handle;
+    }
+
+    private StatementHandle createHandle(SharedStatement statement, BindEnvironment environment, List<SqlType> parameterTypes, SchemaHistory history) {
+        ListedRows rows = statement.getSyntax().findListedRows();
+        StatementHandle handle = null;
+        if (rows != null) {
+            SharedStatement template = session.services.statementCache().parseInsertTemplate(session.database.getDatabase().getId(), statement, rows);
+            handle = StatementHandle.tryBindTemplate(statement, template, environment, parameterTypes, history);
+        }
+        return handle != null ? handle : new StatementHandle(statement, environment, parameterTypes, history);
     }
 
     /** Parameters have no values yet, so a point that depends on them is described by the current {@code catalog}. */

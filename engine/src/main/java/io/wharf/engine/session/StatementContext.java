@@ -1,5 +1,8 @@
 package io.wharf.engine.session;
 
+import io.wharf.data.ColumnDefinition;
+import io.wharf.sql.binder.ListedValues;
+import io.wharf.sql.plan.Plan;
 import com.google.common.base.Suppliers;
 import io.wharf.commit.Database;
 import io.wharf.commit.TransactionOutcome;
@@ -48,7 +51,8 @@ final class StatementContext implements SessionContext {
     private final Cancellation cancellation;
     private @Nullable SchemaCatalog lastCatalog;
     private volatile List<String> boundSearchPath;
-    private volatile boolean settingsFrozen;
+    private volatile List<ColumnDefinition> listedColumns = List.of();
+ private volatile boolean settingsFrozen;
     private volatile BooleanSupplier canReadViewSources = () -> true;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
@@ -69,7 +73,11 @@ final class StatementContext implements SessionContext {
         boundSearchPath = searchPath;
     }
 
-    void setViewSourceCheck(BooleanSupplier check) {
+    void setListedColumns(List<ColumnDefinition> columns) {
+ listedColumns = columns;
+ }
+
+ void setViewSourceCheck(BooleanSupplier check) {
         canReadViewSources = check;
     }
 
@@ -96,7 +104,7 @@ final class StatementContext implements SessionContext {
     ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         lastCatalog = snapshot.getCatalog();
         Supplier<SystemRows> systemRows = Suppliers.memoize(() -> createSystemRows(snapshot));
-        Function<String, List<RowBatch>> readInput = name -> Objects.requireNonNullElseGet(
+        Function<String, List<RowBatch>> readInput = name -> name.equals(Plan.InputRelation.LISTED_ROWS_NAME) ? List.of(decodeListedRows()) : Objects.requireNonNullElseGet(
                 inputs.get(name),
                 () -> List.of(
                         SESSION_RELATION_NAMES.contains(name)
@@ -105,7 +113,11 @@ final class StatementContext implements SessionContext {
         return new ExecutionContext(snapshot, parameters, readInput, this, cancellation);
     }
 
-    private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
+    private RowBatch decodeListedRows() {
+ return Objects.requireNonNull(ListedValues.findAmong(parameters)).decodeRows(listedColumns, getTimeZone());
+ }
+
+ private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
         return new SystemRows(
                 snapshot.getCatalog(), boundSearchPath, new SessionInformation(session, snapshot, transaction));
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a prepared statement, with the settings and the time at which it started. */
 final class StatementRun implements StatementScope, SchemaHistory {
-    private static final int MAX_DISPLAY_LENGTH = 1024;
+    
 
     private record PrivilegeCheck(Principal user, BoundPlan plan, SchemaCatalog catalog) {}
 
@@ -68,7 +68,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         this.pathFilter = pathFilter;
         this.session = session;
         this.statement = statement;
-        this.context = new StatementContext(session, parameters, cancellation);
+        this.context = new StatementContext(session, statement.convertParameters(parameters), cancellation);
         this.transaction = session.transactions.getTransaction();
     }
 
@@ -83,8 +83,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     /** Returns the start of the statement's text. */
     String getDisplayText() {
-        String text = statement.getText();
-        return text.substring(0, Math.min(text.length(), MAX_DISPLAY_LENGTH));
+        return statement.getDisplayText();
     }
 
     /** Adds the run to the node's history. A portal or cursor that is read in parts is recorded after the first. */
@@ -146,6 +145,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
             return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
         });
         pastTables = plan.getBoundStatement().pastTables();
+ context.setListedColumns(plan.getBoundStatement().listedColumns());
         checkPrivileges(plan, catalog);
         if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
             context.setViewSourceCheck(

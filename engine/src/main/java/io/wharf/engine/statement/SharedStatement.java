@@ -1,5 +1,10 @@
 package io.wharf.engine.statement;
 
+import io.wharf.common.WharfException;
+import java.util.function.LongConsumer;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.ast.QuerySyntax;
+
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.executor.QueryExecutor;
@@ -24,7 +29,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     private static final int MAX_PLAN_COUNT = 8;
     private static final long BYTES_PER_STATEMENT = 1024;
     private static final long BYTES_PER_CHARACTER = 24;
-    private static final long BYTES_PER_LITERAL_ROW_CHARACTER = 4;
+    
 
     private final ParsedStatement syntax;
     private final QueryExecutor executor;
@@ -34,7 +39,9 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     /** Receives each change of the size of {@link #plans} in bytes. Null unless the statement is cached. */
     private volatile @Nullable LongConsumer sizeListener;
 
-    public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
+    private @Nullable SharedStatement uncommented;
+
+ public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
         this.syntax = syntax;
         this.executor = executor;
     }
@@ -72,14 +79,16 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     /** Returns the heap of the text and the syntax tree. */
     public long estimateSyntaxBytes() {
-        boolean hasLiteralRows = syntax.syntax() instanceof WriteSyntax write
-                && write.operation() instanceof WriteSyntax.Insert insert
-                && insert.source() != null
-                && insert.source().body() instanceof QuerySyntax.ValuesList values
-                && values.rows() instanceof LiteralRows;
-        return BYTES_PER_STATEMENT
-                + (hasLiteralRows ? BYTES_PER_LITERAL_ROW_CHARACTER : BYTES_PER_CHARACTER)
-                        * (syntax.endOffset() - syntax.startOffset());
+        return BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * (syntax.endOffset() - syntax.startOffset());
+    }
+
+    public ParsedStatement getSyntax() {
+        return syntax;
+    }
+
+    /** Makes this uncached statement use the plans of {@code statement}, whose source is this one's text without the comments around it. */
+    void sharePlansOf(SharedStatement statement) {
+        uncommented = statement;
     }
 
     void startCaching(LongConsumer listener) {
@@ -97,11 +106,14 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
      *
      * @param stalePlan the caller's previous plan, if it has one
      */
-    BoundPlan getPlan(
-            BindEnvironment environment,
-            List<SqlType> declaredTypes,
-            SchemaHistory history,
-            @Nullable BoundPlan stalePlan) {
+    BoundPlan getPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history, @Nullable BoundPlan stalePlan) {
+        if (uncommented != null) {
+            try {
+                return uncommented.getPlan(environment, declaredTypes, history, stalePlan);
+            } catch (WharfException e) {
+                throw e.getPosition() == 0 ? e : e.withPosition(e.getPosition() + syntax.source().codePointCount(0, syntax.startOffset()));
+            }
+        }
         BoundPlan plan = findPlan(environment, declaredTypes);
         if (plan != null) {
             return plan;

@@ -1,7 +1,8 @@
 package io.wharf.engine.statement;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.sql.ast.ListedRows;
+import java.util.function.LongConsumer;
+import java.util.Objects;
 import com.google.common.primitives.Ints;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
@@ -23,7 +24,7 @@ public final class StatementCache {
     private static final long BYTES_PER_ENTRY = 256;
     private static final int RECENT_HASH_COUNT = 1 << 16;
 
-    private record Key(String databaseId, String sql) {}
+    private record Key(String databaseId, String sql, boolean isTemplate) {}
 
     /** {@code sizeBytes} counts the text, the syntax trees and the plans. */
     private record Entry(List<SharedStatement> statements, long sizeBytes) {}
@@ -49,7 +50,7 @@ public final class StatementCache {
         if (sql.length() > MAX_TEXT_LENGTH || (sql.length() > MAX_LITERAL_TEXT_LENGTH && !sql.contains("$1"))) {
             return parseText(sql);
         }
-        Key key = new Key(databaseId, sql);
+        Key key = new Key(databaseId, sql, false);
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
             return cached.statements();
@@ -57,9 +58,33 @@ public final class StatementCache {
         List<SharedStatement> statements = parseText(sql);
         boolean mayHoldPassword =
                 statements.stream().anyMatch(statement -> statement.findUtility() instanceof AccessCommand);
-        return mayHoldPassword || !(sql.contains("$1") || recordText(key))
-                ? statements
-                : entries.get(key, _ -> createEntry(key, statements)).statements();
+        if (mayHoldPassword) {
+            return statements;
+        }
+        boolean isCommented = statements.size() == 1 && statements.getFirst().getSyntax().hasOuterComment();
+        if ((sql.contains("$1") && !isCommented && statements.stream().allMatch(statement -> statement.getSyntax().findListedRows() == null)) || recordText(key)) {
+            return addStatements(key, statements);
+        }
+        // Tracing libraries add a comment that differs in each call.
+        if (isCommented && statements.getFirst().getSyntax().findListedRows() == null) {
+            statements.getFirst().sharePlansOf(parseStatements(databaseId, statements.getFirst().getText()).getFirst());
+        }
+        return statements;
+    }
+
+    /** Returns the statement that all INSERTs share which differ from {@code insert} only in their listed {@code rows}. */
+    public SharedStatement parseInsertTemplate(String databaseId, SharedStatement insert, ListedRows rows) {
+        Key key = new Key(databaseId, insert.getSyntax().formatInsertTemplate(rows), true);
+        Entry cached = entries.getIfPresent(key);
+        if (cached != null) {
+            return cached.statements().getFirst();
+        }
+        SharedStatement template = new SharedStatement(Parser.parseInsertTemplate(key.sql()), executor);
+        return rows.getParameterCount() > 0 || recordText(key) ? addStatements(key, List.of(template)).getFirst() : template;
+    }
+
+    private List<SharedStatement> addStatements(Key key, List<SharedStatement> statements) {
+        return entries.get(key, _ -> createEntry(key, statements)).statements();
     }
 
     private Entry createEntry(Key key, List<SharedStatement> statements) {

@@ -1,5 +1,12 @@
 package io.wharf.engine.statement;
 
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.format.EncodedValues;
+import io.wharf.sql.ast.ListedRows;
+import io.wharf.sql.binder.ListedValues;
+import io.wharf.sql.binder.TypedRows;
+import io.wharf.sql.parser.ParsedStatement;
+import java.util.function.Consumer;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -16,8 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One session's prepared statement. Its parameter and result types stay fixed while its plan follows the schema. */
 public final class StatementHandle implements SqlSession.PreparedStatement {
+    private static final int MAX_DISPLAY_LENGTH = 1024;
+
+/** An INSERT that runs as its template. {@code literalValues} is present if it has no parameters. */
+    private record ListedInsert(String displayText, TypedRows rows, @Nullable ListedValues literalValues) {}
+
     private final SharedStatement statement;
     private final List<SqlType> parameterTypes;
+ private @Nullable ListedInsert listedInsert;
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
@@ -36,6 +49,81 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         this.resultColumns = plan.getQueries().getResultColumns();
     }
 
+    /**
+     * Returns a handle that runs the INSERT {@code statement} with the plan of {@code template}, and with its rows as data.
+     * Returns null if a type or a literal does not fit. The statement's own plan then gives the error, with its position.
+     */
+    public static @Nullable StatementHandle tryBindTemplate(
+            SharedStatement statement, SharedStatement template, BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+        try {
+            StatementHandle handle = new StatementHandle(template, environment, List.of(), history);
+            List<ColumnDefinition> columns = handle.plan.getBoundStatement().listedColumns();
+            TypedRows typedRows = TypedRows.inferTypes(statement.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
+            if (typedRows == null) {
+                return null;
+            }
+            ListedValues literalValues = null;
+            if (typedRows.getParameterTypes().isEmpty()) {
+                literalValues = new ListedValues(typedRows, List.of());
+                var _ = literalValues.decodeRows(columns, environment.timeZone());
+            }
+            handle.listedInsert = new ListedInsert(truncateText(statement), typedRows, literalValues);
+            return handle;
+        } catch (WharfException e) {
+            if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    /** Returns the parameters of the plan, given those of the client. */
+    public List<@Nullable Object> convertParameters(List<@Nullable Object> parameters) {
+        if (listedInsert == null || ListedValues.findAmong(parameters) != null) {
+            return parameters;
+        }
+        return List.of(listedInsert.literalValues != null ? listedInsert.literalValues : new ListedValues(listedInsert.rows, parameters));
+    }
+
+    /** The executions of a single row stay boxed, because a batch decodes them together. */
+    @Override
+    public @Nullable List<@Nullable Object> tryDecodeParameters(EncodedValues parameters) {
+        if (listedInsert == null || listedInsert.literalValues != null || !listsSeveralRows()) {
+            return null;
+        }
+        ListedValues values = new ListedValues(listedInsert.rows, parameters.copyBytes());
+        try {
+            var _ = values.decodeRows(plan.getBoundStatement().listedColumns(), parameters.timeZone());
+            return List.of(values);
+        } catch (WharfException _) {
+            // Invalid input is an error of Bind, and a failing cast is one of Execute.
+            return null;
+        }
+    }
+
+    /** Returns whether this is an INSERT that runs as its template, with more than one row. */
+    public boolean listsSeveralRows() {
+        return listedInsert != null && listedInsert.rows.getRowCount() > 1;
+    }
+
+    /** Returns the heap of an INSERT's listed rows, which its template does not count. */
+    public long estimateListedRowBytes() {
+        if (listedInsert == null) {
+            return 0;
+        }
+        return listedInsert.literalValues != null ? listedInsert.literalValues.getSizeBytes() : listedInsert.rows.getSizeBytes();
+    }
+
+    /** Returns the start of the text that the client sent. */
+    public String getDisplayText() {
+        return listedInsert == null ? truncateText(statement) : listedInsert.displayText;
+    }
+
+    private static String truncateText(SharedStatement statement) {
+        ParsedStatement syntax = statement.getSyntax();
+        return syntax.source().substring(syntax.startOffset(), Math.min(syntax.endOffset(), syntax.startOffset() + MAX_DISPLAY_LENGTH));
+    }
+
     public boolean createsTableUntilCommit() {
         return statement.createsTableUntilCommit();
     }
@@ -50,7 +138,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     @Override
     public List<SqlType> getParameterTypes() {
-        return parameterTypes;
+ return listedInsert == null ? parameterTypes : listedInsert.rows.getParameterTypes();
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.wharf.engine.write;
 
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ListedValues;
+import java.time.ZoneId;
 import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -46,6 +51,15 @@ public final class StatementBatch {
 
         Variant(StatementScope scope) {
             this.scope = scope;
+        }
+
+        RowBatch readParameters(BoundStatement statement, ZoneId timeZone) {
+            return statement.listedColumns().isEmpty()
+                    ? RowBatch.of(statement.parameterTypes(), parameterRows)
+                    : ListedValues.decodeAllRows(
+                            Lists.transform(parameterRows, parameters -> Objects.requireNonNull(ListedValues.findAmong(parameters))),
+                            statement.listedColumns(),
+                            timeZone);
         }
 
         SourceRows getSourceRows() {
@@ -169,9 +183,8 @@ public final class StatementBatch {
     /** Binds each variant, and evaluates its source if the plan is new. */
     private void readSources(DatabaseSnapshot snapshot) {
         for (Variant variant : variants) {
-            PointWrite write = variant.scope
-                    .bindPlan(snapshot.getCatalog())
-                    .getQueries()
+            BoundPlan plan = variant.scope.bindPlan(snapshot.getCatalog());
+ PointWrite write = plan.getQueries()
                     .findPointWrite()
                     .filter(PointWrite::isBatchable)
                     .orElseThrow(() -> new WharfException(
@@ -179,11 +192,12 @@ public final class StatementBatch {
                             "could not serialize access due to concurrent schema change"));
             if (variant.sourceRows == null || variant.sourceRows.getWrite() != write) {
                 rounds.clear();
+                ExecutionContext context = variant.scope.createContext(snapshot, Map.of());
                 variant.sourceRows = write.readBatchSource(
-                        variant.parameterRows,
+                        variant.readParameters(plan.getBoundStatement(), context.session().getTimeZone()),
                         variant.executionIndexes.toIntArray(),
-                        variant.scope.createContext(snapshot, Map.of()));
-            }
+                        context);
+}
         }
         if (rounds.isEmpty()) {
             assignRounds();

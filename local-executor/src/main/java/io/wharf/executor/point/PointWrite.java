@@ -29,7 +29,7 @@ public final class PointWrite {
     private final boolean batchable;
     private final Supplier<Boolean> volatileSource;
     private final Supplier<Boolean> volatileChanges;
-    private final List<SqlType> parameterTypes;
+    
     private final Supplier<PointProgram> singleProgram;
     private final Supplier<PointProgram> batchProgram;
 
@@ -40,13 +40,13 @@ public final class PointWrite {
             List<SqlType> parameterTypes,
             QueryExecutor executor) {
         this.bound = bound;
-        this.parameterTypes = parameterTypes;
-        this.batchable = plan.hasSingleRow() && (plan.lookup() == null || write.replacesKeys());
+        
+        this.batchable = (plan.hasSingleRow() || plan.hasListedRows()) && (plan.lookup() == null || write.replacesKeys());
         this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
         this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
         this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), executor));
         this.batchProgram = Suppliers.memoize(
-                () -> new PointProgram(plan.readParametersFrom(PARAMETERS_NAME, parameterTypes), executor));
+                () -> new PointProgram(plan.hasListedRows() ? plan.numberListedRows() : plan.readParametersFrom(PARAMETERS_NAME, parameterTypes), executor));
     }
 
     /** Returns empty if {@code write} is no point write. */
@@ -62,7 +62,7 @@ public final class PointWrite {
         return rowCount > RowCountBound.MAX_ROW_COUNT ? OptionalInt.empty() : OptionalInt.of((int) rowCount);
     }
 
-    /** Returns whether an execution reads and changes at most the row with one key, as {@link #readBatchSource} requires. */
+    /** Returns whether an execution that lists one row reads and changes at most the row with one key, as {@link #readBatchSource} requires. */
     public boolean isBatchable() {
         return batchable;
     }
@@ -86,13 +86,13 @@ public final class PointWrite {
         return new SourceRows(this, program, new RowBatch(columns, rows.rowCount()));
     }
 
-    /** Evaluates the rows of the executions with {@code executionIndexes}, which become their row numbers. */
+    /** Evaluates the rows of the executions with {@code executionIndexes}, which become their row numbers. {@code parameterRows} has the parameters or the listed row of each. */
     public SourceRows readBatchSource(
-            List<List<@Nullable Object>> parameterRows, int[] executionIndexes, ExecutionContext context) {
+            RowBatch parameterRows, int[] executionIndexes, ExecutionContext context) {
         List<ColumnVector> columns =
-                new ArrayList<>(RowBatch.of(parameterTypes, parameterRows).columns());
+                new ArrayList<>(parameterRows.columns());
         columns.add(createRowNumbers(IntStream.of(executionIndexes)));
-        RowBatch parameters = new RowBatch(columns, parameterRows.size());
+        RowBatch parameters = new RowBatch(columns, parameterRows.rowCount());
         Stream<RowBatch> inputs = hasVolatileSource()
                 ? IntStream.range(0, parameters.rowCount()).mapToObj(index -> parameters.gather(new int[] {index}, 1))
                 : Stream.of(parameters);

@@ -46,6 +46,21 @@ record PointWritePlan(Plan source, Plan rowPlan, @Nullable Lookup lookup) {
                 && values.rows().size() == 1;
     }
 
+    /** Returns whether {@link #numberListedRows} applies. */
+    boolean hasListedRows() {
+        return RowProgram.findInput(source) instanceof Plan.InputRelation input && input.hasListedRows();
+    }
+
+    /** Returns the plan of many executions of an insert template. Its listed rows end with the number of each. */
+    PointWritePlan numberListedRows() {
+        Plan.InputRelation input = (Plan.InputRelation) RowProgram.findInput(source);
+        Plan rows = new Plan.InputRelation(input.name(), Stream.concat(input.outputs().stream(), Stream.of(ROW_NUMBER)).toList());
+        return new PointWritePlan(
+                passThrough(RowProgram.replaceInput(source, rows), List.of(ROW_NUMBER)),
+                appendRowNumber(passThrough(rowPlan, List.of(ROW_NUMBER))),
+                lookup);
+    }
+
     /** Adds {@link #ROW_NUMBER} as a placeholder, which the reader of the source replaces. */
     PointWritePlan numberRows() {
         return new PointWritePlan(

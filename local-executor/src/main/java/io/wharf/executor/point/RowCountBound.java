@@ -1,5 +1,7 @@
 package io.wharf.executor.point;
 
+import java.util.Objects;
+import io.wharf.sql.binder.ListedValues;
 import com.google.common.math.LongMath;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -31,6 +33,8 @@ interface RowCountBound {
         }
         return switch (plan) {
             case Plan.Values values -> _ -> values.rows().size();
+            case Plan.InputRelation input when input.hasListedRows() ->
+                parameters -> Objects.requireNonNull(ListedValues.findAmong(parameters)).getRowCount();
             case Plan.TableFunction function
             when function.name().equals("unnest") ->
                 combineBounds(function.arguments(), RowCountBound::findLengthBound, Math::max);

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -52,6 +53,7 @@ final class BindContext {
     private final List<Plan> definitionPlans = new ArrayList<>(0);
     private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
+    private final List<ColumnDefinition> listedColumns = new ArrayList<>();
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
@@ -265,6 +267,11 @@ final class BindContext {
         List<Symbol> columns = createSymbols(table.getColumnTypes());
         columnSymbols.addAll(columns);
         return new Plan.InputRelation(name, columns);
+    }
+
+    /** See {@link BoundStatement#listedColumns}. */
+    List<ColumnDefinition> getListedColumns() {
+        return listedColumns;
     }
 
     Set<String> getInputRelationNames() {

@@ -41,7 +41,8 @@ public final class Binder {
                 context.getRelations().getLiteralSchemaNames(),
                 context.getPastTables().listTables(),
                 Set.copyOf(context.getCascadedRelationIds()),
-                List.copyOf(context.getDefinitionPlans()));
+                List.copyOf(context.getDefinitionPlans()),
+ List.copyOf(context.getListedColumns()));
     }
 
     /** Returns the tables whose indexes {@code command} names. */
@@ -55,6 +56,7 @@ public final class Binder {
             case QuerySyntax query -> bindQuery(context, query);
             case StatementSyntax.LockingQuery query -> RowLockBinder.bindLockingQuery(context, query);
             case WriteSyntax write -> WriteBinder.bindWrite(context, write);
+            case StatementSyntax.InsertTemplate template -> WriteBinder.bindInsertTemplate(context, template.insert());
             case StatementSyntax.UtilityStatement utility -> utility.command();
             case StatementSyntax.CopyStatement copy -> new CopyBinder(context, copy).bindCopy();
             case StatementSyntax.ExplainStatement explain ->

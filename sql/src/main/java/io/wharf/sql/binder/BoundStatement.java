@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.ColumnDefinition;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
@@ -23,6 +24,7 @@ import java.util.Set;
  * @param literalSchemaNames the user schemas that qualify the {@code regclass} literals of the text itself
  * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
  * @param definitionPlans the bound forms of the stored views, defaults and checks that the command uses
+ * @param listedColumns for an insert template, the table column that receives each column of the listed rows
  */
 public record BoundStatement(
         Command command,
@@ -36,4 +38,5 @@ public record BoundStatement(
         Set<String> literalSchemaNames,
         List<PastTable> pastTables,
         Set<Long> cascadedRelationIds,
-        List<Plan> definitionPlans) {}
+        List<Plan> definitionPlans,
+ List<ColumnDefinition> listedColumns) {}

@@ -137,14 +137,17 @@ final class Coercions {
         context.getTextForms().checkAssignment(expression.type(), column.type());
         Expression coerced = findCoercion(expression, column.type(), CastContext.ASSIGNMENT);
         if (coerced == null) {
-            throw context.createError(
-                            SqlState.DATATYPE_MISMATCH,
-                            "column \"" + column.name() + "\" is of type " + removeModifiers(column.type())
-                                    + " but expression is of type " + removeModifiers(expression.type()),
-                            offset)
-                    .withHint("You will need to rewrite or cast the expression.");
+            throw context.locateError(createAssignmentError(column, expression.type()), offset);
         }
         return coerced;
+    }
+
+    static WharfException createAssignmentError(ColumnDefinition column, SqlType valueType) {
+        return new WharfException(
+                        SqlState.DATATYPE_MISMATCH,
+                        "column \"" + column.name() + "\" is of type " + removeModifiers(column.type())
+                                + " but expression is of type " + removeModifiers(valueType))
+                .withHint("You will need to rewrite or cast the expression.");
     }
 
     /** Makes an untyped literal or parameter text, as a select list does. */

@@ -8,7 +8,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
-import io.wharf.sql.ast.LiteralRows;
+
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.WriteBinder.Operation;
@@ -57,7 +57,40 @@ final class InsertBinder {
     }
 
     Operation bindInsert(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
-        BoundQuery rows = bindRows(insert);
+        return bindOperation(insert, bindRows(insert), returning);
+    }
+
+    /** Binds the {@code insert} of a {@link io.wharf.sql.ast.StatementSyntax.InsertTemplate}. */
+    Operation bindTemplate(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
+        List<ExpressionSyntax> row = ((QuerySyntax.ValuesList) Objects.requireNonNull(insert.source()).body()).rows().getFirst();
+        List<Integer> indexes = target.resolveInsertColumns(insert.columnNames(), row.size());
+        ExpressionBinder binder = new ExpressionBinder(context, outer, Clause.of("VALUES"));
+        List<Symbol> symbols = new ArrayList<>();
+        List<Expression> outputs = target.completeRow(indexes, position -> {
+            int index = indexes.get(position);
+            boolean mixesDefaults = row.get(position) instanceof ExpressionSyntax.FunctionCall call
+                    && call.arguments().stream().anyMatch(ExpressionSyntax.Default.class::isInstance);
+            if (!mixesDefaults && !(row.get(position) instanceof ExpressionSyntax.ParameterReference)) {
+                return target.bindValues(List.of(index), List.of(row.get(position)), insert.overridesIdentity(), binder).getFirst();
+            }
+            if (!insert.overridesIdentity()) {
+                target.checkAssignable(index);
+            }
+            context.getListedColumns().add(table.columns().get(index));
+            symbols.addAll(context.createSymbols(List.of(table.columns().get(index).type())));
+            Expression value = new Expression.Column(symbols.getLast());
+            if (!mixesDefaults) {
+                return value;
+            }
+            symbols.addAll(context.createSymbols(List.of(SqlType.BOOLEAN)));
+            return WriteTarget.selectValue(
+                    List.of(new Expression.When(new Expression.Column(symbols.getLast()), target.bindDefault(index))), value);
+        });
+        Plan input = new Plan.InputRelation(Plan.InputRelation.LISTED_ROWS_NAME, List.copyOf(symbols));
+        return bindOperation(insert, new BoundQuery(input, List.of(), outputs), returning);
+    }
+
+    private Operation bindOperation(WriteSyntax.Insert insert, BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
         WriteSyntax.OnConflict onConflict = insert.onConflict();
         if (onConflict != null) {
             checkConflictTarget(onConflict);
@@ -74,20 +107,9 @@ final class InsertBinder {
             return bindValues(insert, List.of(List.of()));
         }
         if (source.isBare() && source.body() instanceof QuerySyntax.ValuesList values) {
-            BoundQuery decoded = values.rows() instanceof LiteralRows rows ? decodeLiteralRows(insert, rows) : null;
-            return decoded != null ? assignRows(insert, decoded) : bindValues(insert, values.rows());
-        }
+            return bindValues(insert, values.rows());
+}
         return assignRows(insert, QueryBinder.bindQuery(context, source, outer));
-    }
-
-    private @Nullable BoundQuery decodeLiteralRows(WriteSyntax.Insert insert, LiteralRows rows) {
-        List<SqlType> types = target.resolveInsertColumns(insert.columnNames(), rows.getColumnCount()).stream()
-                .map(index -> table.columns().get(index).type())
-                .toList();
-        RowBatch batch = new LiteralRowDecoder(rows, context.getEnvironment().literalTimeZone()).decodeRows(types);
-        return batch == null
-                ? null
-                : BoundQuery.of(new Plan.Values(context.createSymbols(types), new ConstantRows(batch)), List.of());
     }
 
     private BoundQuery assignRows(WriteSyntax.Insert insert, BoundQuery query) {

@@ -59,6 +59,15 @@ final class WriteBinder {
         return createWrite(context, target.getTable(), operation, commonTables::attachTo);
     }
 
+    /** Binds the {@code syntax} of an insert template, which has no WITH clause. */
+    static Write bindInsertTemplate(BindContext context, WriteSyntax syntax) {
+        context.recordAbsentRows();
+        TableDefinition table = context.getRelations().resolveWrittenTable(syntax.target().name());
+        Operation operation = new InsertBinder(context, new WriteTarget(context, table, syntax.target().alias()), Scope.EMPTY)
+                .bindTemplate((WriteSyntax.Insert) syntax.operation(), syntax.returning());
+        return createWrite(context, table, operation, plan -> plan);
+    }
+
     /** {@code addCommonTables} is applied to the plan of the changes. */
     static Write createWrite(
             BindContext context, TableDefinition table, Operation operation, UnaryOperator<Plan> addCommonTables) {

@@ -196,7 +196,7 @@ final class WriteTarget {
                 : binder.bindAssigned(syntax, table.columns().get(columnIndex));
     }
 
-    private Expression bindDefault(int columnIndex) {
+    Expression bindDefault(int columnIndex) {
         ColumnDefinition column = table.columns().get(columnIndex);
         Optional<Identity> identity = table.findIdentity(column);
         if (identity.isPresent()) {

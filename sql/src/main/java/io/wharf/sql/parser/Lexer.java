@@ -3,7 +3,7 @@ package io.wharf.sql.parser;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.sql.ast.LiteralRows;
+import io.wharf.sql.ast.ListedRows;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -26,12 +26,13 @@ final class Lexer {
 
     private final String source;
     private final List<String> notices = new ArrayList<>();
-    private final List<LiteralRows> literalRows = new ArrayList<>();
+    private final List<ListedRows> listedRows = new ArrayList<>();
     private int index;
     private int tokenOffset;
     private boolean startsStatement = true;
     private boolean inInsert;
     private boolean expectsRows;
+ private boolean followsDot;
 
     /** Reads {@code source} from {@code startOffset}. */
     Lexer(String source, int startOffset) {
@@ -44,8 +45,8 @@ final class Lexer {
         return notices;
     }
 
-    LiteralRows getLiteralRows(Token token) {
-        return literalRows.get((int) token.number());
+    ListedRows getListedRows(Token token) {
+        return listedRows.get((int) token.number());
     }
 
     /** Returns the tokens that start before {@code endOffset}, followed by END. */
@@ -71,23 +72,13 @@ final class Lexer {
         try {
             for (Token token = readTokenOrRows(); token.kind() != TokenKind.END; token = readTokenOrRows()) {
                 tokenCount += switch (token.kind()) {
-                    case STRING ->
-                        1 + countArraySeparators(token.text(), 0, token.text().length());
-                    case LITERAL_ROWS -> countRowTokens(literalRows.removeLast());
+                    case STRING -> 1 + countArraySeparators(token.text(), 0, token.text().length());
+                    case LISTED_ROWS -> listedRows.removeLast().getText().tokenCount();
                     default -> token.matches(";") ? TOKENS_PER_STATEMENT : 1;
                 };
             }
         } catch (WharfException _) {
             // The parser stops at the same token, and reports the error.
-        }
-        return tokenCount;
-    }
-
-    private long countRowTokens(LiteralRows rows) {
-        int valueCount = rows.size() * rows.getColumnCount();
-        long tokenCount = 2L * (valueCount + rows.size());
-        for (int valueIndex = 0; valueIndex < valueCount; valueIndex++) {
-            tokenCount += countArraySeparators(source, rows.getStartOffset(valueIndex), rows.getEndOffset(valueIndex));
         }
         return tokenCount;
     }
@@ -108,24 +99,24 @@ final class Lexer {
     }
 
     private Token readTokenOrRows() {
-        Token rows = expectsRows ? readLiteralRows() : null;
+        Token rows = expectsRows ? readListedRows() : null;
         Token token = rows != null ? rows : readToken();
         inInsert = startsStatement ? token.matches("insert") : inInsert;
         startsStatement = token.matches(";");
-        expectsRows = inInsert && token.matches("values");
+        expectsRows = inInsert && !followsDot && token.matches("values");
+ followsDot = token.matches(".");
         return token;
     }
 
-    private @Nullable Token readLiteralRows() {
-        LiteralRowScanner scanner = new LiteralRowScanner(source, index);
-        LiteralRows rows = scanner.scanRows();
+    private @Nullable Token readListedRows() {
+        ListedRows rows = new ListedRowScanner(source, index).scanRows();
         if (rows == null) {
             return null;
         }
-        int offset = source.indexOf('(', index);
-        index = scanner.getEndOffset();
-        literalRows.add(rows);
-        return new Token(TokenKind.LITERAL_ROWS, "", literalRows.size() - 1L, offset, index);
+        int offset = rows.getText().startOffset();
+ index = rows.getText().endOffset();
+        listedRows.add(rows);
+        return new Token(TokenKind.LISTED_ROWS, "", listedRows.size() - 1L, offset, index);
     }
 
     private char peekCharacter(int distance) {

@@ -78,7 +78,7 @@ final class OperandParser {
                 new ExpressionSyntax.ParameterReference((int) tokens.next().number(), offset);
             case WORD -> parseKeywordOrName(offset);
             case QUOTED_IDENTIFIER -> parseNamedOperand(offset);
-            case OPERATOR, PUNCTUATION, LITERAL_ROWS, END -> parseParentheses(offset);
+            case OPERATOR, PUNCTUATION, LISTED_ROWS, END -> parseParentheses(offset);
         };
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
@@ -79,6 +80,17 @@ public final class Parser {
     /** Parses a dotted name in which any keyword is allowed, as the input of {@code regclass} is. */
     public static QualifiedName parseName(String sql) {
         return parseWhole(sql, parser -> parser.tokens.parseNameSuffix(parser.tokens.parseLabel(), 0));
+    }
+
+    /** Returns the value of the string literal that starts at {@code offset} of {@code sql}. */
+    public static String parseStringAt(String sql, int offset) {
+        return new Lexer(sql, offset).tokenize(offset + 1).getFirst().text();
+    }
+
+    /** Parses a result of {@link ParsedStatement#formatInsertTemplate}. */
+    public static ParsedStatement parseInsertTemplate(String sql) {
+        WriteSyntax insert = (WriteSyntax) parseStatements(sql).getFirst().syntax();
+        return new ParsedStatement(new StatementSyntax.InsertTemplate(insert), sql, 0, sql.length(), List.of());
     }
 
     /** Parses the rows of a VALUES list, which span {@code sql} between the offsets. */

@@ -3,7 +3,7 @@ package io.wharf.sql.parser;
 import io.wharf.common.SqlState;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
-import io.wharf.sql.ast.LiteralRows;
+import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.QuerySyntax.SelectItem;
 import io.wharf.sql.ast.QuerySyntax.SortItem;
@@ -233,9 +233,9 @@ final class QueryParser {
             return tokens.parseParenthesized(this::parseQuery);
         }
         if (tokens.accept("values")) {
-            LiteralRows literalRows = tokens.acceptLiteralRows();
+            ListedRows listedRows = tokens.acceptListedRows();
             return QuerySyntax.of(new QuerySyntax.ValuesList(
-                    literalRows != null ? literalRows : tokens.parseList(this::parseValuesRow)));
+                    listedRows != null ? listedRows : tokens.parseList(this::parseValuesRow)));
         }
         if (tokens.accept("table")) {
             List<SelectItem> star =

@@ -13,7 +13,7 @@ enum TokenKind {
     PARAMETER,
     OPERATOR,
     PUNCTUATION,
-    /** All rows of a VALUES list of plain literals in an INSERT. */
-    LITERAL_ROWS,
+    /** All rows of a VALUES list of plain literals and parameters in an INSERT. */
+    LISTED_ROWS,
     END
 }

@@ -3,7 +3,7 @@ package io.wharf.sql.parser;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.ast.Identifier;
-import io.wharf.sql.ast.LiteralRows;
+import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,10 +31,10 @@ final class TokenStream {
         this.tokens = lexer.tokenize(endOffset).toArray(Token[]::new);
     }
 
-    /** Consumes and returns the next token's rows if it is LITERAL_ROWS. */
+    /** Consumes and returns the next token's rows if it is LISTED_ROWS. */
     @Nullable
-    LiteralRows acceptLiteralRows() {
-        return peek().kind() == TokenKind.LITERAL_ROWS ? lexer.getLiteralRows(next()) : null;
+    ListedRows acceptListedRows() {
+        return peek().kind() == TokenKind.LISTED_ROWS ? lexer.getListedRows(next()) : null;
     }
 
     Token peek() {

@@ -86,7 +86,7 @@ public final class Determinism {
     /** Returns whether {@code node} itself makes a random or arbitrary choice, or reads rows from outside the snapshot. */
     public static boolean isArbitrary(Plan node) {
         return switch (node) {
-            case Plan.InputRelation _ -> true;
+            case Plan.InputRelation input -> !input.hasListedRows();
             // A catch-up keeps the value of an aggregate without groups, but may compute a group several times.
             case Plan.Aggregate aggregate ->
                 !aggregate.keys().isEmpty()

@@ -50,7 +50,14 @@ public sealed interface Plan {
     }
 
     /** Rows that the caller supplies by {@code name} at execution time, such as a system view. */
-    record InputRelation(String name, List<Symbol> outputs) implements Plan {}
+    record InputRelation(String name, List<Symbol> outputs) implements Plan {
+        /** The name of the rows that the text and the parameters of an INSERT list. They are the same in each run of an execution. */
+        public static final String LISTED_ROWS_NAME = "listed_rows";
+
+        public boolean hasListedRows() {
+            return name.equals(LISTED_ROWS_NAME);
+        }
+    }
 
     /** A SELECT without FROM reads one row with no outputs. */
     record Values(List<Symbol> outputs, List<List<Expression>> rows) implements Plan {}
