@@ -37,7 +37,7 @@ class InsertTemplateTest extends EngineTestBase {
             new TypeFamily("text|varchar|character varying(3)|char(3)|bpchar|name", "a||é'|ab  |abcd|a\\|😀|null|12|true"),
             new TypeFamily("date|timestamp|timestamp(0)|TIMESTAMP WITH TIME ZONE|time", "2024-02-29 10:00:00.5|2024-01-01 00:30:00+02|2024-03-31T02:30:00|infinity"),
             new TypeFamily("boolean|bool|text", "true|FALSE|t|1"),
-            new TypeFamily("json|jsonb", "{\"b\":1, \"a\":[2.0]}|null|\"é\"|1|{"),
+            new TypeFamily("json|jsonb|jsonb|varchar", "{\"b\":1, \"a\":[2.0]}|null|\"é\"|1|{"),
             new TypeFamily("uuid|uuid|bytea|text", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|A0EEBC999C0B4EF8BB6D6BB9BD380A11"),
             new TypeFamily("int[]|int8[]|numeric(3,1)[]|varchar(2)[]", "{}|{1,NULL}|{22,333}"),
             new TypeFamily("interval|time|time(1)", "01:02:03.55|23:00"));

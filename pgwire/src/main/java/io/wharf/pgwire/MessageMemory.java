@@ -1,5 +1,8 @@
 package io.wharf.pgwire;
 
+import java.util.List;
+import java.util.function.LongConsumer;
+import io.wharf.sql.parser.Parser;
 import com.google.common.math.LongMath;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -34,13 +37,13 @@ final class MessageMemory {
         }
     }
 
-    /** Reserves the heap for parsing and binding {@code sql}. Throws as {@link #reserveMessage} does. */
-    void reserveSyntaxTree(String sql) {
-        if (sql.length() > MAX_UNACCOUNTED_LENGTH) {
-            reserveBytes(BYTES_PER_TOKEN * Parser.countTokens(sql));
-        } else if (sql.length() > MAX_UNACCOUNTED_SQL_LENGTH) {
-            reservePriorityBytes(BYTES_PER_TOKEN * Parser.countTokens(sql));
+    /** Parses {@code sql}, after reserving the heap for parsing and binding it. Throws as {@link #reserveMessage} does. */
+    List<SqlSession.ParsedStatement> parseStatements(SqlSession session, String sql) {
+        if (sql.length() <= MAX_UNACCOUNTED_SQL_LENGTH) {
+            return session.parseStatements(sql);
         }
+        LongConsumer reserve = sql.length() > MAX_UNACCOUNTED_LENGTH ? this::reserveBytes : this::reservePriorityBytes;
+        return session.parseStatements(sql, tokenCount -> reserve.accept(BYTES_PER_TOKEN * tokenCount));
     }
 
     /**

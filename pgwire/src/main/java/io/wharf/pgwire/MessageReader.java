@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import java.util.List;
 import com.google.common.primitives.Chars;
 import com.google.common.primitives.Ints;
 import io.wharf.common.CancellationPoints;
@@ -70,9 +71,8 @@ final class MessageReader {
         }
     }
 
-    /** See {@link MessageMemory#reserveSyntaxTree}. */
-    void reserveSyntaxTree(String sql) {
-        memory.reserveSyntaxTree(sql);
+    /** See {@link MessageMemory#parseStatements}. */
+ List<SqlSession.ParsedStatement> parseStatements(SqlSession session, String sql) { return memory.parseStatements(session, sql);
     }
 
     /** Reserves the heap for the array in the next {@code length} bytes. */

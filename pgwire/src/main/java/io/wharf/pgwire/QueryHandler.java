@@ -117,8 +117,7 @@ final class QueryHandler implements AutoCloseable {
         removeStatement(UNNAMED);
         portals.removeObject(UNNAMED);
         startQueries();
-        reader.reserveSyntaxTree(sql);
-        List<ParsedStatement> parsedStatements = session.parseStatements(sql);
+        List<ParsedStatement> parsedStatements = reader.parseStatements(session, sql);
         if (parsedStatements.isEmpty()) {
             writer.writeMessage('I');
         }
@@ -149,8 +148,7 @@ final class QueryHandler implements AutoCloseable {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
 
-        reader.reserveSyntaxTree(sql);
-        List<ParsedStatement> parsedStatements = session.parseStatements(sql);
+        List<ParsedStatement> parsedStatements = reader.parseStatements(session, sql);
         if (parsedStatements.size() > 1) {
             throw new WharfException(
                     SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -196,9 +194,8 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private void restoreUnnamedPlan(StatementText text) {
-        reader.reserveSyntaxTree(text.sql);
         PreparedStatement statement =
-                session.prepareStatement(session.parseStatements(text.sql).getFirst(), text.parameterTypes);
+                session.prepareStatement(reader.parseStatements(session, text.sql).getFirst(), text.parameterTypes);
         if (!Objects.equals(statement.getResultColumns(), text.columns)) {
             throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }

@@ -27,7 +27,7 @@ public record EncodedValues(byte[] bytes, int[] offsets, int[] lengths, IntPredi
 
     public void appendValue(int index, ValueConverter converter) {
         if (lengths[index] == -1) {
-            converter.appendValue(null);
+            converter.appendNull();
         } else if (binaryIndexes.test(index)) {
             converter.appendBinary(bytes, offsets[index], lengths[index]);
         } else {

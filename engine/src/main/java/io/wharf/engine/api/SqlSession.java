@@ -1,5 +1,7 @@
 package io.wharf.engine.api;
 
+import java.util.function.LongConsumer;
+import io.wharf.sql.parser.Parser;
 import io.wharf.data.format.EncodedValues;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowStream;
@@ -79,6 +81,12 @@ public interface SqlSession extends AutoCloseable {
 
     /** Parses zero or more statements separated by semicolons. */
     List<ParsedStatement> parseStatements(String sql);
+
+    /** Like {@link #parseStatements(String)}, after passing the size of the syntax tree to {@code reserveTokens}, which may throw. */
+    default List<ParsedStatement> parseStatements(String sql, LongConsumer reserveTokens) {
+        reserveTokens.accept(Parser.countTokens(sql));
+        return parseStatements(sql);
+    }
 
     /** {@code parameterTypes} may be short or hold UNKNOWN; the session infers those types. */
     PreparedStatement prepareStatement(ParsedStatement statement, List<SqlType> parameterTypes);

@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import java.util.function.LongConsumer;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SessionClient;
@@ -74,7 +75,12 @@ public final class Session implements SqlSession {
 
     @Override
     public List<ParsedStatement> parseStatements(String sql) {
-        List<SharedStatement> statements = runPreparation(() -> state.parseStatements(sql));
+        return parseStatements(sql, null);
+    }
+
+    @Override
+    public List<ParsedStatement> parseStatements(String sql, @Nullable LongConsumer reserveTokens) {
+        List<SharedStatement> statements = runPreparation(() -> state.parseStatements(sql, reserveTokens));
         UtilityExecutor.checkQueryString(statements);
         return Collections.unmodifiableList(statements);
     }

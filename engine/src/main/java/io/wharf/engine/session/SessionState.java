@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
+import java.util.function.LongConsumer;
 import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.common.Cancellation;
@@ -100,8 +101,12 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     List<SharedStatement> parseStatements(String sql) {
+ return parseStatements(sql, null);
+ }
+
+ List<SharedStatement> parseStatements(String sql, @Nullable LongConsumer reserveTokens) {
         List<SharedStatement> statements =
-                services.statementCache().parseStatements(database.getDatabase().getId(), sql);
+                services.statementCache().parseStatements(database.getDatabase().getId(), sql, reserveTokens);
         if (!statements.isEmpty()) {
             statements.getFirst().getNotices().forEach(this::sendNotice);
         }

@@ -1,5 +1,8 @@
 package io.wharf.engine.statement;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import io.wharf.sql.ast.ListedRows;
 import java.util.function.LongConsumer;
 import java.util.Objects;
@@ -27,7 +30,7 @@ public final class StatementCache {
     private record Key(String databaseId, String sql, boolean isTemplate) {}
 
     /** {@code sizeBytes} counts the text, the syntax trees and the plans. */
-    private record Entry(List<SharedStatement> statements, long sizeBytes) {}
+    private record Entry(List<SharedStatement> statements, Supplier<Long> tokenCount, long sizeBytes) {}
 
     private final QueryExecutor executor;
     private final AtomicIntegerArray recentHashes = new AtomicIntegerArray(RECENT_HASH_COUNT);
@@ -45,17 +48,20 @@ public final class StatementCache {
         this.executor = executor;
     }
 
-    /** Returns the statements in {@code sql}. Sessions of one database get the same instances. */
-    public List<SharedStatement> parseStatements(String databaseId, String sql) {
+    /** Returns the statements in {@code sql}. Sessions of one database get the same instances. {@code reserveTokens} is that of {@link Parser#parseStatements}. */
+ public List<SharedStatement> parseStatements(String databaseId, String sql, @Nullable LongConsumer reserveTokens) {
         if (sql.length() > MAX_TEXT_LENGTH || (sql.length() > MAX_LITERAL_TEXT_LENGTH && !sql.contains("$1"))) {
-            return parseText(sql);
+            return parseText(sql, reserveTokens);
         }
         Key key = new Key(databaseId, sql, false);
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
-            return cached.statements();
+            if (reserveTokens != null) {
+ reserveTokens.accept(cached.tokenCount().get());
+ }
+ return cached.statements();
         }
-        List<SharedStatement> statements = parseText(sql);
+        List<SharedStatement> statements = parseText(sql, reserveTokens);
         boolean mayHoldPassword =
                 statements.stream().anyMatch(statement -> statement.findUtility() instanceof AccessCommand);
         if (mayHoldPassword) {
@@ -67,7 +73,7 @@ public final class StatementCache {
         }
         // Tracing libraries add a comment that differs in each call.
         if (isCommented && statements.getFirst().getSyntax().findListedRows() == null) {
-            statements.getFirst().sharePlansOf(parseStatements(databaseId, statements.getFirst().getText()).getFirst());
+            statements.getFirst().sharePlansOf(parseStatements(databaseId, statements.getFirst().getText(), null).getFirst());
         }
         return statements;
     }
@@ -89,17 +95,13 @@ public final class StatementCache {
 
     private Entry createEntry(Key key, List<SharedStatement> statements) {
         LongConsumer sizeListener = addedBytes -> entries.asMap()
-                .computeIfPresent(
-                        key,
-                        (_, entry) -> entry.statements().equals(statements)
-                                ? new Entry(statements, entry.sizeBytes() + addedBytes)
-                                : entry);
+                .computeIfPresent(key, (_, entry) -> entry.statements().equals(statements) ? new Entry(statements, entry.tokenCount(), entry.sizeBytes() + addedBytes) : entry);
         long sizeBytes = BYTES_PER_ENTRY + (long) Character.BYTES * key.sql().length();
         for (SharedStatement statement : statements) {
             statement.startCaching(sizeListener);
             sizeBytes += statement.estimateSyntaxBytes();
         }
-        return new Entry(statements, sizeBytes);
+        return new Entry(statements, Suppliers.memoize(() -> Parser.countTokens(key.sql())), sizeBytes);
     }
 
     /**
@@ -111,8 +113,8 @@ public final class StatementCache {
         return recentHashes.getAndSet(Math.floorMod(hash, RECENT_HASH_COUNT), hash) == hash;
     }
 
-    private List<SharedStatement> parseText(String sql) {
-        return Parser.parseStatements(sql).stream()
+    private List<SharedStatement> parseText(String sql, @Nullable LongConsumer reserveTokens) {
+        return Parser.parseStatements(sql, reserveTokens).stream()
                 .map(syntax -> new SharedStatement(syntax, executor))
                 .toList();
     }

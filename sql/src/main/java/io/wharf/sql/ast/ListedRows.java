@@ -26,14 +26,15 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
         BIGINT,
         DECIMAL,
         STRING,
-        /** A string with doubled quotes or the prefix E. Its span is its whole token. */
+        /** A string with doubled quotes, the prefix E or other characters than ASCII. Its span is its whole token. */
         ESCAPED_STRING,
         /** A keyword or a call without arguments, which every row has in this column. */
         EXPRESSION
     }
 
-    /** The rows span {@code source} from {@code startOffset} up to {@code endOffset}, and have about {@code tokenCount} tokens. */
-    public record Text(String source, int startOffset, int endOffset, long tokenCount, int maxParameterNumber) {}
+    /** The rows span {@code source} from {@code startOffset} up to {@code endOffset}, and have about {@code tokenCount} tokens. {@code characters} has the ASCII characters of {@code source} at their offsets. */
+ @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+ public record Text(String source, byte[] characters, int startOffset, int endOffset, long tokenCount, int maxParameterNumber) {}
 
     private static final int OFFSET_BITS = 27;
     private static final int CAST_BITS = 6;
@@ -128,6 +129,11 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
     public @Nullable SqlType findCastType(int valueIndex) {
         int castNumber = (int) (spans.getLong(valueIndex) >>> (2 * OFFSET_BITS)) & MAX_CAST_NUMBER;
         return castNumber == 0 ? null : castTypes.get(castNumber - 1);
+    }
+
+    /** Returns a number that is equal for two values if their kinds and their casts are. */
+    public int getForm(int valueIndex) {
+        return (int) (spans.getLong(valueIndex) >>> (2 * OFFSET_BITS));
     }
 
     public int getStartOffset(int valueIndex) {

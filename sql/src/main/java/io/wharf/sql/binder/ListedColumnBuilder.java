@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.ast.ListedRows;
 import java.util.BitSet;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.CastContext;
@@ -27,6 +28,9 @@ final class ListedColumnBuilder {
     /** The rows that have DEFAULT, or null if the column has no flags for them. */
  private final @Nullable BitSet defaultRows;
 
+ private @Nullable ValueConverter literalConverter;
+ private int literalForm;
+
  ListedColumnBuilder(ColumnDefinition column, boolean mixesDefaults, int rowCount, ZoneId castTimeZone) {
  this.defaultRows = mixesDefaults ? new BitSet() : null;
         this.column = column;
@@ -40,8 +44,27 @@ final class ListedColumnBuilder {
         return castType == null ? baseType : castType.removeModifiers();
     }
 
+    ValueConverter getLiteralConverter(ListedRows rows, int valueIndex) {
+        if (literalConverter == null || literalForm != rows.getForm(valueIndex)) {
+            SqlType castType = rows.findCastType(valueIndex);
+            literalConverter = getConverter(chooseLiteralType(rows.getKind(valueIndex), castType), castType);
+            literalForm = rows.getForm(valueIndex);
+        }
+        return literalConverter;
+    }
+
+    private SqlType chooseLiteralType(ListedRows.Kind kind, @Nullable SqlType castType) {
+        return switch (kind) {
+            case BOOLEAN -> SqlType.BOOLEAN;
+            case INTEGER -> chooseNumberType(SqlType.INTEGER);
+            case BIGINT -> chooseNumberType(SqlType.BIGINT);
+            case DECIMAL -> chooseNumberType(SqlType.NUMERIC);
+            default -> inferType(castType);
+        };
+    }
+
     /** Returns the type as which a number with {@code literalType} is parsed. The column's type saves a cast if it yields the same value. */
-    SqlType chooseNumberType(SqlType literalType) {
+    private SqlType chooseNumberType(SqlType literalType) {
         return switch (baseType.kind()) {
             case REAL, DOUBLE, NUMERIC -> baseType;
             case SMALLINT, INTEGER, BIGINT -> literalType.kind() == TypeKind.NUMERIC ? literalType : baseType;

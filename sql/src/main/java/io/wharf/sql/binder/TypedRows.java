@@ -77,7 +77,7 @@ public final class TypedRows {
                     }
                     var _ = builder.getConverter(parameterTypes[index], castType);
                 } else if (builder != null) {
-                    appendLiteral(valueIndex, null, builder);
+                    appendLiteral(valueIndex, builder);
                 }
                 valueIndex++;
             }
@@ -94,7 +94,7 @@ public final class TypedRows {
 
     /** Returns the heap of the text, its spans and the types. */
     public long getSizeBytes() {
-        return (long) Character.BYTES * textLength
+        return (Character.BYTES + 1L) * textLength
                 + (long) Long.BYTES * (rows.getValueCount() + parameterTypes.length);
     }
 
@@ -113,7 +113,6 @@ public final class TypedRows {
 
     /** {@code appendParameter} passes the parameter with an index to a converter. */
     void appendRows(@Nullable ListedColumnBuilder[] builders, ObjIntConsumer<ValueConverter> appendParameter) {
-        byte[] asciiText = rows.getParameterCount() == 0 ? encodeAsciiText() : null;
         for (int valueIndex = 0; valueIndex < rows.getValueCount(); ) {
             CancellationPoints.reportStep();
             for (ListedColumnBuilder builder : builders) {
@@ -121,44 +120,26 @@ public final class TypedRows {
                     int index = rows.getParameterIndex(valueIndex);
                     appendParameter.accept(builder.getConverter(parameterTypes[index], rows.findCastType(valueIndex)), index);
                 } else if (builder != null) {
-                    appendLiteral(valueIndex, asciiText, builder);
+                    appendLiteral(valueIndex, builder);
                 }
                 valueIndex++;
             }
         }
     }
 
-    /** Returns the text of the rows, or null unless each of its characters is one byte. */
-    private byte @Nullable [] encodeAsciiText() {
-        String text = rows.getText().source().substring(rows.getText().startOffset(), rows.getText().endOffset());
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        return bytes.length == text.length() ? bytes : null;
-    }
-
-    private void appendLiteral(int valueIndex, byte @Nullable [] asciiText, ListedColumnBuilder builder) {
+    private void appendLiteral(int valueIndex, ListedColumnBuilder builder) {
         Kind kind = rows.getKind(valueIndex);
-        SqlType castType = rows.findCastType(valueIndex);
-        SqlType sourceType = switch (kind) {
-            case BOOLEAN -> SqlType.BOOLEAN;
-            case INTEGER -> builder.chooseNumberType(SqlType.INTEGER);
-            case BIGINT -> builder.chooseNumberType(SqlType.BIGINT);
-            case DECIMAL -> builder.chooseNumberType(SqlType.NUMERIC);
-            default -> builder.inferType(castType);
-        };
-        ValueConverter converter = builder.getConverter(sourceType, castType);
+        ValueConverter converter = builder.getLiteralConverter(rows, valueIndex);
         int startOffset = rows.getStartOffset(valueIndex);
-        int endOffset = rows.getEndOffset(valueIndex);
         if (kind == Kind.NULL) {
-            converter.appendValue(null);
+            converter.appendNull();
         } else if (kind == Kind.DEFAULT) {
             builder.appendDefault();
-        } else if (asciiText != null && kind != Kind.ESCAPED_STRING) {
-            converter.appendText(asciiText, startOffset - rows.getText().startOffset(), endOffset - startOffset, literalTimeZone);
-        } else {
-            String source = rows.getText().source();
-            String text = kind == Kind.ESCAPED_STRING ? Parser.parseStringAt(source, startOffset) : source.substring(startOffset, endOffset);
-            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        } else if (kind == Kind.ESCAPED_STRING) {
+            byte[] bytes = Parser.parseStringAt(rows.getText().source(), startOffset).getBytes(StandardCharsets.UTF_8);
             converter.appendText(bytes, 0, bytes.length, literalTimeZone);
+        } else {
+            converter.appendText(rows.getText().characters(), startOffset, rows.getEndOffset(valueIndex) - startOffset, literalTimeZone);
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.wharf.sql.parser;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -19,14 +22,20 @@ final class Lexer {
     /** What a query string keeps for each of its statements, as a number of tokens. */
     private static final int TOKENS_PER_STATEMENT = 30;
 
-    private static final int MAX_NUMBER_LENGTH = 1000;
+    /** Up to this size, {@link #countTokens} keeps the listed rows that it has scanned. */
+ private static final int MAX_UNRESERVED_TOKEN_COUNT = 500_000;
+
+ private static final int MAX_NUMBER_LENGTH = 1000;
     private static final int MAX_LONG_DIGITS = 18;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
     private final String source;
     private final List<String> notices = new ArrayList<>();
-    private final List<ListedRows> listedRows = new ArrayList<>();
+    /** By the offset that follows VALUES. */
+    private final Map<Integer, ListedRows> listedRows = new HashMap<>(0);
+
+    private byte @Nullable [] characters;
     private int index;
     private int tokenOffset;
     private boolean startsStatement = true;
@@ -66,21 +75,30 @@ final class Lexer {
         return tokens;
     }
 
-    /** See {@link Parser#countTokens}. It retains no token. */
+    /** See {@link Parser#countTokens}. It retains no token, and {@link #tokenize} may follow. */
     long countTokens() {
         long tokenCount = 0;
         try {
             for (Token token = readTokenOrRows(); token.kind() != TokenKind.END; token = readTokenOrRows()) {
                 tokenCount += switch (token.kind()) {
                     case STRING -> 1 + countArraySeparators(token.text(), 0, token.text().length());
-                    case LISTED_ROWS -> listedRows.removeLast().getText().tokenCount();
-                    default -> token.matches(";") ? TOKENS_PER_STATEMENT : 1;
-                };
+                    case LISTED_ROWS -> getListedRows(token).getText().tokenCount();
+                    default -> token.matches(";") ? TOKENS_PER_STATEMENT : 1; };
+ if (tokenCount > MAX_UNRESERVED_TOKEN_COUNT) {
+ listedRows.clear();
+ }
             }
-        } catch (WharfException _) {
-            // The parser stops at the same token, and reports the error.
-        }
-        return tokenCount;
+        } catch (WharfException e) {
+ // The parser stops at the same token, and reports an error in it.
+ if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+ throw e;
+ }
+ }
+ index = 0;
+ startsStatement = true;
+ expectsRows = false;
+ notices.clear();
+ return tokenCount;
     }
 
     /** Returns the number of commas in {@code text} between the offsets, or 0 if that is no array literal. */
@@ -109,14 +127,17 @@ final class Lexer {
     }
 
     private @Nullable Token readListedRows() {
-        ListedRows rows = new ListedRowScanner(source, index).scanRows();
+        if (characters == null) {
+            characters = ListedRowScanner.encodeCharacters(source);
+        }
+        ListedRowScanner scanner = new ListedRowScanner(source, characters, index);
+        ListedRows rows = listedRows.computeIfAbsent(index, _ -> scanner.scanRows());
         if (rows == null) {
             return null;
         }
-        int offset = rows.getText().startOffset();
- index = rows.getText().endOffset();
-        listedRows.add(rows);
-        return new Token(TokenKind.LISTED_ROWS, "", listedRows.size() - 1L, offset, index);
+        Token token = new Token(TokenKind.LISTED_ROWS, "", index, rows.getText().startOffset(), rows.getText().endOffset());
+        index = token.endOffset();
+        return token;
     }
 
     private char peekCharacter(int distance) {

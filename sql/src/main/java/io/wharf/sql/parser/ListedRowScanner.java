@@ -1,5 +1,7 @@
 package io.wharf.sql.parser;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
 import com.google.common.base.Ascii;
 import io.wharf.common.WharfException;
@@ -23,8 +25,15 @@ final class ListedRowScanner {
     private static final int MAX_PARAMETER_NUMBER = 65_535;
     private static final int MAX_TYPE_NAME_LENGTH = 64;
     private static final int TOKENS_PER_CAST = 3;
+ private static final int NON_ASCII = 0x80;
+
+    /** The elements of a shorter array literal are estimated, since most are JSON objects. A boxed element has a third of the size of a token. */
+    private static final int MAX_UNCOUNTED_STRING_LENGTH = 128;
+
+    private static final int CHARACTERS_PER_ELEMENT = 8;
 
     private final String source;
+ private final byte[] characters;
     private final LongArrayList spans = new LongArrayList();
     private final List<String> castTexts = new ArrayList<>();
     private final List<SqlType> castTypes = new ArrayList<>();
@@ -40,9 +49,23 @@ final class ListedRowScanner {
     private int valueOffset;
     private int valueEndOffset;
 
-    ListedRowScanner(String source, int startOffset) {
-        this.source = source;
+    /** {@code characters} is the result of {@link #encodeCharacters}. */
+ ListedRowScanner(String source, byte[] characters, int startOffset) { this.source = source;
+ this.characters = characters;
         this.index = startOffset;
+    }
+
+    /** Returns a byte for each character of {@code source}, which is negative unless it is ASCII, and then NULs. The last byte is negative if any is. */
+    static byte[] encodeCharacters(String source) {
+        byte[] encoded = source.getBytes(StandardCharsets.UTF_8);
+        byte[] characters = Arrays.copyOf(encoded, source.length() + Long.BYTES);
+        if (encoded.length != source.length()) {
+            for (int offset = 0; offset < characters.length; offset++) {
+                characters[offset] = offset < source.length() ? (byte) Math.min(source.charAt(offset), NON_ASCII) : 0;
+            }
+            characters[characters.length - 1] = (byte) NON_ASCII;
+        }
+        return characters;
     }
 
     /** Returns null unless the whole list consists of equally long rows of plain values. */
@@ -70,7 +93,7 @@ final class ListedRowScanner {
             return null;
         }
         spans.trim(spans.size() + spans.size() / 4);
-        ListedRows.Text text = new ListedRows.Text(source, startOffset, rowEndOffset, tokenCount, maxParameterNumber);
+        ListedRows.Text text = new ListedRows.Text(source, characters, startOffset, rowEndOffset, tokenCount, maxParameterNumber);
         return new ListedRows(
                 text,
                 spans,
@@ -153,7 +176,16 @@ final class ListedRowScanner {
             kind = Kind.ESCAPED_STRING;
             index = source.indexOf('\'', index + 1) + 1;
         }
-        tokenCount += Lexer.countArraySeparators(source, valueOffset + 1, index);
+        if (characters[characters.length - 1] < 0) {
+            for (int offset = valueOffset; offset < index; offset++) {
+                kind = characters[offset] < 0 ? Kind.ESCAPED_STRING : kind;
+            }
+        }
+        if (index - valueOffset > MAX_UNCOUNTED_STRING_LENGTH) {
+            tokenCount += Lexer.countArraySeparators(source, valueOffset + 1, index);
+        } else if (characters[valueOffset + 1] == '{') {
+            tokenCount += (index - valueOffset) / CHARACTERS_PER_ELEMENT;
+        }
         int quoteLength = kind == Kind.STRING ? 1 : 0;
         valueOffset += quoteLength;
         valueEndOffset = index - quoteLength;
@@ -183,10 +215,9 @@ final class ListedRowScanner {
     private boolean scanParameter() {
         index++;
         int number = 0;
-        for (char next = peekCharacter(); Lexer.isDigit(next) && index - valueOffset <= MAX_INTEGER_DIGITS; next = peekCharacter()) {
-            number = number * 10 + (next - '0');
-            index++;
-        }
+        int offset = index;
+ for (int digit = characters[offset] - '0'; digit >= 0 && digit <= 9 && number <= MAX_PARAMETER_NUMBER && offset - valueOffset < MAX_BIGINT_DIGITS; digit = characters[++offset] - '0') { number = number * 10 + digit; }
+ index = offset;
         kind = Kind.PARAMETER;
         valueEndOffset = number - 1;
  maxParameterNumber = Math.max(maxParameterNumber, number);
@@ -297,8 +328,8 @@ final class ListedRowScanner {
     private int scanDigits() {
         int digitBits = 0;
         int offset = index;
-        for (; offset < source.length() && Lexer.isDigit(source.charAt(offset)); offset++) {
-            digitBits |= source.charAt(offset) - '0';
+        for (int digit = characters[offset] - '0'; digit >= 0 && digit <= 9; digit = characters[++offset] - '0') {
+ digitBits |= digit;
         }
         index = offset;
         return digitBits;
@@ -344,6 +375,6 @@ final class ListedRowScanner {
     }
 
     private char peekCharacter() {
-        return index < source.length() ? source.charAt(index) : 0;
+        return (char) (characters[index] & 0xFF);
     }
 }

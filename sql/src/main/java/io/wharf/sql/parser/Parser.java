@@ -1,5 +1,7 @@
 package io.wharf.sql.parser;
 
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -29,14 +31,22 @@ public final class Parser {
     private final TokenStream tokens;
     private final QueryParser queries;
 
-    private Parser(String sql) {
-        this.tokens = new TokenStream(sql);
+    private Parser(TokenStream tokens) { this.tokens = tokens;
         this.queries = new QueryParser(tokens);
     }
 
     /** Parses zero or more statements separated by semicolons. */
     public static List<ParsedStatement> parseStatements(String sql) {
-        Parser parser = new Parser(sql);
+        return parseStatements(sql, null);
+    }
+
+    /** {@code reserveTokens} gets the result of {@link #countTokens} before a syntax tree is built, and may throw. */
+    public static List<ParsedStatement> parseStatements(String sql, @Nullable LongConsumer reserveTokens) {
+        Lexer lexer = new Lexer(sql, 0);
+        if (reserveTokens != null) {
+            reserveTokens.accept(lexer.countTokens());
+        }
+        Parser parser = new Parser(new TokenStream(sql, lexer, sql.length()));
         TokenStream tokens = parser.tokens;
         List<ParsedStatement> statements = new ArrayList<>(1);
         while (tokens.peek().kind() != TokenKind.END) {
@@ -100,7 +110,7 @@ public final class Parser {
     }
 
     private static <T> T parseWhole(String sql, Function<Parser, T> rule) {
-        Parser parser = new Parser(sql);
+        Parser parser = new Parser(new TokenStream(sql));
         parser.tokens.markAsStoredText();
         T result = rule.apply(parser);
         if (parser.tokens.peek().kind() != TokenKind.END) {

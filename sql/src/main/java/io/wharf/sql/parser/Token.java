@@ -2,7 +2,7 @@ package io.wharf.sql.parser;
 
 import java.util.Set;
 
-/** {@code number} is the value of an INTEGER or a PARAMETER, or the index of LISTED_ROWS. Their {@code text} is empty. */
+/** {@code number} is the value of an INTEGER or a PARAMETER, or the key of LISTED_ROWS. Their {@code text} is empty. */
 record Token(TokenKind kind, String text, long number, int offset, int endOffset) {
     /** Returns whether this is the keyword, operator or punctuation {@code expected}. */
     boolean matches(String expected) {
