@@ -148,6 +148,11 @@ public final class Database {
         return createCommitter().commitMaintenance(changes);
     }
 
+    /** Returns whether this node is the last owner that it knows of. Its head is then stale only during a takeover. */
+    public boolean isLocallyOwned() {
+        return openReplica().getFollower().isLocallyOwned();
+    }
+
     /** Returns whether a commit of this node has had no answer, and may be waiting for a takeover. */
     public boolean hasUndecidedCommit() {
         return ownerClient.hasUndecidedCommit();

@@ -104,6 +104,11 @@ public final class LogFollower {
         locallyOwnedEpoch = epoch;
     }
 
+    /** Returns whether this node's owner writes the epoch of the head. A successor may have fenced it since. */
+    public boolean isLocallyOwned() {
+        return locallyOwnedEpoch != 0 && head.epoch() == locallyOwnedEpoch;
+    }
+
     /** Installs a durable head unless the current one is as new. */
     public void installHead(LogHead newHead) {
         headLock.lock();

@@ -279,15 +279,37 @@ if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
         return statement;
     }
 
-    /** Receives the first rows before the statement takes its snapshot, which is then as recent as possible. */
+    /**
+     * Receives the first rows before the statement takes its snapshot, which is then as recent as possible. The owner parses them
+     * without a head confirmation. If it was fenced and the columns have changed, the commit or the confirmation of an error shows that.
+     */
     private CopyInput receiveCopy(StatementRun run, WriteReservation reservation) {
-        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(true);
-        Command.CopyFrom copy = (Command.CopyFrom) run.bindPlan(catalog).getCommand();
-        return new CopyInput(
-                copy.columns(),
-                session.client.receiveCopy(copy.insert().table().name(), copy.columns(), copy.options()),
-                reservation,
-                run.getCancellation());
+        boolean confirmsHead = !session.database.getDatabase().isLocallyOwned();
+        Command.CopyFrom copy = bindCopy(run, confirmsHead);
+        try {
+            return new CopyInput(
+                    copy.columns(),
+                    session.client.receiveCopy(copy.insert().table().name(), copy.columns(), copy.options()),
+                    reservation,
+                    run.getCancellation());
+        } catch (WharfException e) {
+            if (!confirmsHead && e.getSqlState().isDataException()) {
+                CopyInput.requireSameColumns(copy.columns(), bindCopy(run, true));
+            }
+            throw e;
+        }
+    }
+
+    private Command.CopyFrom bindCopy(StatementRun run, boolean confirmsHead) {
+        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(confirmsHead);
+        try {
+            return (Command.CopyFrom) run.bindPlan(catalog).getCommand();
+        } catch (WharfException e) {
+            if (confirmsHead || !dependsOnCatalog(e)) {
+                throw e;
+            }
+            return bindCopy(run, true);
+        }
     }
 
     private StatementResult executeExplain(StatementRun run, Command.Explain explain) {

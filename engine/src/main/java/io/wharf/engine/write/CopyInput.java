@@ -1,5 +1,8 @@
 package io.wharf.engine.write;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.sql.command.Command;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.vector.RowBatch;
@@ -43,6 +46,13 @@ public final class CopyInput implements AutoCloseable {
             throw e;
         }
         this.fullyBuffered = exhausted;
+    }
+
+    /** Throws 40001 unless {@code copy} has {@code parsedColumns}, as which its input was parsed. */
+    public static void requireSameColumns(List<ResultColumn> parsedColumns, Command.CopyFrom copy) {
+        if (!copy.columns().equals(parsedColumns)) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "the table's columns changed during COPY");
+        }
     }
 
     /** Returns whether {@link #forEachChunk} may be called more than once. */

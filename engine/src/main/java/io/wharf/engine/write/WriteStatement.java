@@ -442,10 +442,8 @@ public final class WriteStatement {
             applier.applyChanges(query.execute(scope.createContext(snapshot, Map.of())));
             return;
         }
-        if (!((Command.CopyFrom) command).columns().equals(copyInput.getColumns())) {
-            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "the table's columns changed during COPY");
-        }
-        copyInput.forEachChunk(
+        CopyInput.requireSameColumns(copyInput.getColumns(), (Command.CopyFrom) command);
+copyInput.forEachChunk(
                 batches -> applier.applyChanges(
                         query.execute(scope.createContext(snapshot, Map.of(Command.CopyFrom.INPUT_NAME, batches)))),
                 applier::releaseBulkPermit);
