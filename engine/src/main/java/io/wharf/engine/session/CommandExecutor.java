@@ -82,21 +82,11 @@ final class CommandExecutor {
                 catalog,
                 session.settings.getValues(),
                 new SearchPathFilter(session.access, false),
-                environment -> createHandle(statement, environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
+                environment -> StatementHandle.prepareStatement(statement, session.services.statementCache(), session.database.getDatabase().getId(), environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
 if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
         return handle;
-    }
-
-    private StatementHandle createHandle(SharedStatement statement, BindEnvironment environment, List<SqlType> parameterTypes, SchemaHistory history) {
-        ListedRows rows = statement.getSyntax().findListedRows();
-        StatementHandle handle = null;
-        if (rows != null) {
-            SharedStatement template = session.services.statementCache().parseInsertTemplate(session.database.getDatabase().getId(), statement, rows);
-            handle = StatementHandle.tryBindTemplate(statement, template, environment, parameterTypes, history);
-        }
-        return handle != null ? handle : new StatementHandle(statement, environment, parameterTypes, history);
     }
 
     /** Parameters have no values yet, so a point that depends on them is described by the current {@code catalog}. */

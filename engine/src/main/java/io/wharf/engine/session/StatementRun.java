@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.engine.statement.SharedStatement;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
@@ -212,8 +213,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     @Override
-    public long estimateSyntaxBytes() {
-        return statement.getSharedStatement().estimateSyntaxBytes();
+    public SharedStatement getSharedStatement() { return statement.getSharedStatement();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.wharf.engine.statement;
 
+import java.util.ArrayList;
+import java.time.ZoneId;
+import io.wharf.data.Casts;
 import com.google.common.base.Suppliers;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SessionContext;
@@ -35,7 +38,8 @@ public final class CommandQueries {
     private final Supplier<Optional<PointWrite>> pointWrite;
     private final Supplier<Boolean> changesSettings;
     private final Supplier<Boolean> readsStatementTime;
-    private volatile boolean constantsAreChecked;
+    private final Supplier<List<Expression.Cast>> parameterCasts = Suppliers.memoize(this::listParameterCasts);
+ private volatile boolean constantsAreChecked;
 
     CommandQueries(Command command, List<SqlType> parameterTypes, List<Plan> definitionPlans, QueryExecutor executor) {
         this.definitionPlans = definitionPlans;
@@ -137,6 +141,25 @@ public final class CommandQueries {
             }
             constantsAreChecked = true;
         }
+    }
+
+    /** Throws the error of a cast of one of {@code parameters} that fails, whether or not a row would evaluate it. */
+    void checkParameterCasts(List<@Nullable Object> parameters, ZoneId timeZone) {
+        for (Expression.Cast cast : parameterCasts.get()) {
+            Object value = parameters.get(((Expression.Parameter) cast.operand()).index());
+            var _ = Casts.castValue(value, cast.operand().type(), cast.type(), cast.context(), timeZone);
+        }
+    }
+
+    private List<Expression.Cast> listParameterCasts() {
+        List<Expression.Cast> casts = new ArrayList<>();
+        var _ = Plans.rewriteExpressions(Objects.requireNonNull(findMainPlan(command)), expression -> {
+            if (expression instanceof Expression.Cast cast && cast.operand() instanceof Expression.Parameter) {
+                casts.add(cast);
+            }
+            return expression;
+        });
+        return casts;
     }
 
     public boolean readsStatementTime() {

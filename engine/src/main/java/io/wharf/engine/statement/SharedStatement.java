@@ -82,7 +82,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return BYTES_PER_STATEMENT + BYTES_PER_CHARACTER * (syntax.endOffset() - syntax.startOffset());
     }
 
-    public ParsedStatement getSyntax() {
+    ParsedStatement getSyntax() {
         return syntax;
     }
 
@@ -91,7 +91,11 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         uncommented = statement;
     }
 
-    void startCaching(LongConsumer listener) {
+    boolean isCached() {
+ return sizeListener != null || (uncommented != null && uncommented.isCached());
+ }
+
+ void startCaching(LongConsumer listener) {
         sizeListener = listener;
     }
 

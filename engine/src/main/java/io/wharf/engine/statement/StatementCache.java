@@ -1,5 +1,6 @@
 package io.wharf.engine.statement;
 
+import io.wharf.sql.parser.ExtractedLiterals;
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ public final class StatementCache {
     }
 
     /** Returns the statement that all INSERTs share which differ from {@code insert} only in their listed {@code rows}. */
-    public SharedStatement parseInsertTemplate(String databaseId, SharedStatement insert, ListedRows rows) {
+    SharedStatement parseInsertTemplate(String databaseId, SharedStatement insert, ListedRows rows) {
         Key key = new Key(databaseId, insert.getSyntax().formatInsertTemplate(rows), true);
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
@@ -87,6 +88,16 @@ public final class StatementCache {
         }
         SharedStatement template = new SharedStatement(Parser.parseInsertTemplate(key.sql()), executor);
         return rows.getParameterCount() > 0 || recordText(key) ? addStatements(key, List.of(template)).getFirst() : template;
+    }
+
+    /** Returns the statement with the text of {@code literals}, or null unless another statement has had that form recently. */
+    @Nullable SharedStatement findRecurringForm(String databaseId, ExtractedLiterals literals) {
+        Key key = new Key(databaseId, literals.sql(), false);
+        Entry cached = entries.getIfPresent(key);
+        if (cached != null) {
+            return cached.statements().getFirst();
+        }
+        return recordText(key) ? addStatements(key, parseText(key.sql(), null)).getFirst() : null;
     }
 
     private List<SharedStatement> addStatements(Key key, List<SharedStatement> statements) {

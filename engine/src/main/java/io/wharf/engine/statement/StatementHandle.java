@@ -1,5 +1,9 @@
 package io.wharf.engine.statement;
 
+import java.util.ArrayList;
+import io.wharf.data.format.TextFormat;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.parser.ExtractedLiterals;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.format.EncodedValues;
 import io.wharf.sql.ast.ListedRows;
@@ -30,56 +34,93 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     private final SharedStatement statement;
     private final List<SqlType> parameterTypes;
- private @Nullable ListedInsert listedInsert;
+ /** The literals that the first plan has as parameters. A later plan is bound from the statement's own text, and ignores them. */
+    private final List<@Nullable Object> extractedValues;
+
+    private @Nullable ListedInsert listedInsert;
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
     private @Nullable Consumer<BoundPlan> planListener;
 
-    /** Binds {@code statement}, which is not a utility statement. */
-    public StatementHandle(
+    private StatementHandle(
             SharedStatement statement,
             BindEnvironment environment,
             List<SqlType> declaredTypes,
             SchemaHistory history) {
+        this(statement, environment, statement.getPlan(environment, declaredTypes, history, null), List.of());
+    }
+
+    private StatementHandle(SharedStatement statement, BindEnvironment environment, BoundPlan plan, List<@Nullable Object> extractedValues) {
         this.statement = statement;
         this.literalTimeZone = environment.literalTimeZone();
-        this.plan = statement.getPlan(environment, declaredTypes, history, null);
-        this.parameterTypes = plan.getBoundStatement().parameterTypes();
+        this.plan = plan;
+        this.extractedValues = extractedValues;
+        this.parameterTypes = extractedValues.isEmpty() ? plan.getBoundStatement().parameterTypes() : List.of();
         this.resultColumns = plan.getQueries().getResultColumns();
     }
 
-    /**
-     * Returns a handle that runs the INSERT {@code statement} with the plan of {@code template}, and with its rows as data.
-     * Returns null if a type or a literal does not fit. The statement's own plan then gives the error, with its position.
-     */
-    public static @Nullable StatementHandle tryBindTemplate(
-            SharedStatement statement, SharedStatement template, BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+    /** Binds {@code statement}, which is not a utility statement. If it differs from others in {@code cache} only in its values, it shares their plan. */
+    public static StatementHandle prepareStatement(
+            SharedStatement statement, StatementCache cache, String databaseId, BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+        StatementHandle handle = null;
         try {
-            StatementHandle handle = new StatementHandle(template, environment, List.of(), history);
-            List<ColumnDefinition> columns = handle.plan.getBoundStatement().listedColumns();
-            TypedRows typedRows = TypedRows.inferTypes(statement.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
-            if (typedRows == null) {
-                return null;
+            ListedRows rows = statement.getSyntax().findListedRows();
+            if (rows != null) {
+                handle = new StatementHandle(cache.parseInsertTemplate(databaseId, statement, rows), environment, List.of(), history)
+                        .tryAddRows(statement, environment, declaredTypes);
+            } else if (declaredTypes.isEmpty()
+                    && !statement.isCached()
+                    && ExtractedLiterals.tryExtract(statement.getSyntax()) instanceof ExtractedLiterals literals
+                    && cache.findRecurringForm(databaseId, literals) instanceof SharedStatement form) {
+                handle = tryBindLiterals(statement, form.getPlan(environment, literals.types(), history, null), literals, environment);
             }
-            ListedValues literalValues = null;
-            if (typedRows.getParameterTypes().isEmpty()) {
-                literalValues = new ListedValues(typedRows, List.of());
-                var _ = literalValues.decodeRows(columns, environment.timeZone());
-            }
-            handle.listedInsert = new ListedInsert(truncateText(statement), typedRows, literalValues);
-            return handle;
         } catch (WharfException e) {
+            // The statement's own plan gives any other error, with its position.
             if (e.getSqlState() == SqlState.QUERY_CANCELED) {
                 throw e;
             }
+        }
+        return handle != null ? handle : new StatementHandle(statement, environment, declaredTypes, history);
+    }
+
+    /** Makes this handle of a template stand for {@code insert}, and returns it. Returns null if the types of the rows do not fit. */
+    private @Nullable StatementHandle tryAddRows(SharedStatement insert, BindEnvironment environment, List<SqlType> declaredTypes) {
+        List<ColumnDefinition> columns = plan.getBoundStatement().listedColumns();
+        TypedRows rows = TypedRows.inferTypes(insert.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
+        if (rows == null) {
             return null;
         }
+        ListedValues literalValues = null;
+        if (rows.getParameterTypes().isEmpty()) {
+            literalValues = new ListedValues(rows, List.of());
+            var _ = literalValues.decodeRows(columns, environment.timeZone());
+        }
+        listedInsert = new ListedInsert(truncateText(insert), rows, literalValues);
+        return this;
+    }
+
+    /** Returns null for a plan on system relations or past versions, where the binder resolves some literals itself. */
+    private static @Nullable StatementHandle tryBindLiterals(
+            SharedStatement statement, BoundPlan plan, ExtractedLiterals literals, BindEnvironment environment) {
+        BoundStatement bound = plan.getBoundStatement();
+        if (!bound.cacheable() || !bound.inputRelationNames().isEmpty()) {
+            return null;
+        }
+        List<@Nullable Object> values = new ArrayList<>();
+        for (String text : literals.texts()) {
+            values.add(TextFormat.parseValue(text, bound.parameterTypes().get(values.size()), environment.literalTimeZone()));
+        }
+        plan.getQueries().checkParameterCasts(values, environment.timeZone());
+        return new StatementHandle(statement, environment, plan, values);
     }
 
     /** Returns the parameters of the plan, given those of the client. */
     public List<@Nullable Object> convertParameters(List<@Nullable Object> parameters) {
-        if (listedInsert == null || ListedValues.findAmong(parameters) != null) {
+        if (!extractedValues.isEmpty()) {
+ return extractedValues;
+ }
+ if (listedInsert == null || ListedValues.findAmong(parameters) != null) {
             return parameters;
         }
         return List.of(listedInsert.literalValues != null ? listedInsert.literalValues : new ListedValues(listedInsert.rows, parameters));

@@ -50,7 +50,8 @@ final class TransactionLog {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final MemoryAccount account;
-    private final Set<BoundPlan> accountedPlans = new HashSet<>(0);
+    /** The plans and syntax trees that are counted, each once. */
+private final Set<Object> accountedObjects = new HashSet<>(0);
     private long accountedBytes;
 
     /** What the node's heap had no room for, if that has disabled the log. */
@@ -143,7 +144,7 @@ final class TransactionLog {
         long sizeBytes = BYTES_PER_EXECUTION
                 + extraBytes
                 + ValueSizes.estimateSizeBytes(scope.getParameters())
-                + (accountedPlans.add(plan) ? plan.estimateSizeBytes() + scope.estimateSyntaxBytes() : 0);
+                + (accountedObjects.add(plan) ? plan.estimateSizeBytes() : 0) + (accountedObjects.add(scope.getSharedStatement()) ? scope.getSharedStatement().estimateSyntaxBytes() : 0);
         long limitBytes =
                 accountedBytes > MAX_SMALL_LOG_BYTES ? account.getLimitBytes() / 4 * 3 : account.getLimitBytes();
         if (account.tryAcquireBytes(sizeBytes, limitBytes)) {
@@ -168,7 +169,7 @@ final class TransactionLog {
             if (accountedBytes > 0) {
                 account.addBytes(-accountedBytes);
             }
-            accountedPlans.clear();
+            accountedObjects.clear();
             writes.forEach(statement -> statement.getReservation().releaseAll());
             statements.forEach(LoggedStatement::releaseSnapshot);
             writes.clear();

@@ -1,5 +1,6 @@
 package io.wharf.engine.write;
 
+import io.wharf.engine.statement.SharedStatement;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -33,8 +34,7 @@ public interface StatementScope {
     /** Returns {@code error} of a query on another node, without the values that a view may hide from the user. */
     WharfException redactError(WharfException error);
 
-    /** Returns the heap of the text and the syntax tree of the statement. */
-    long estimateSyntaxBytes();
+    SharedStatement getSharedStatement();
 
     List<@Nullable Object> getParameters();
 
