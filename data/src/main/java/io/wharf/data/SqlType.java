@@ -1,9 +1,9 @@
 package io.wharf.data;
 
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,9 @@ public record SqlType(
                 .filter(kind -> kind != TypeKind.ARRAY)
                 .flatMap(kind -> Stream.of(of(kind), createArray(of(kind))))
                 .toList();
-        @Nullable SqlType[] typesByOid = new SqlType[types.stream().mapToInt(SqlType::getOid).max().orElseThrow() + 1];
+        @Nullable
+        SqlType[] typesByOid =
+                new SqlType[types.stream().mapToInt(SqlType::getOid).max().orElseThrow() + 1];
         types.reversed().forEach(type -> typesByOid[type.getOid()] = type);
         return typesByOid;
     }

@@ -38,9 +38,9 @@ public final class ValueSizes {
             contentBytes = Math.max(number.precision(), Math.abs(number.scale()));
         } else if (value instanceof List<?> elements) {
             contentBytes = (long) BOXED_VALUE_BYTES * elements.size();
- } else if (value instanceof Sized sized) {
- contentBytes = sized.getSizeBytes();
- }
+        } else if (value instanceof Sized sized) {
+            contentBytes = sized.getSizeBytes();
+        }
         return BOXED_VALUE_BYTES + contentBytes;
     }
 }

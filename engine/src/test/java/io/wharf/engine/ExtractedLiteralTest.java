@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -17,13 +18,39 @@ import org.junit.jupiter.api.Test;
 class ExtractedLiteralTest extends EngineTestBase {
     private static final Map<String, List<String>> LITERALS_BY_COLUMNS = new TreeMap<>(Map.of(
             "id small amount ratio added",
-            List.of("1", "7", "40", "70000", "3000000000", "2.5", "7.00", "1e1", "0.1", "'3'", "'x'", "'2'::int8", "-2", "NULL"),
+            List.of(
+                    "1",
+                    "7",
+                    "40",
+                    "70000",
+                    "3000000000",
+                    "2.5",
+                    "7.00",
+                    "1e1",
+                    "0.1",
+                    "'3'",
+                    "'x'",
+                    "'2'::int8",
+                    "-2",
+                    "NULL"),
             "name code padded attributes->>'k'",
             List.of("'n1'", "'n2  '", "'n33333'", "''", "'n1'::bpchar", "'n3'::varchar", "'n2'::text", "1"),
             "day created",
-            List.of("'2024-01-03'", "'2024-01-05 10:00'", "'2024-01-04 00:00+09'::timestamptz", "'2024-01-09'::date", "'2024-13-01'")));
+            List.of(
+                    "'2024-01-03'",
+                    "'2024-01-05 10:00'",
+                    "'2024-01-04 00:00+09'::timestamptz",
+                    "'2024-01-09'::date",
+                    "'2024-13-01'")));
     private static final List<String> CONDITIONS = List.of(
-            "@ = ?", "@<?", "@ <> ?", "@ >= ? AND id < 30", "@ BETWEEN ? AND ?", "@ IN (?, ?, ?)", "NOT (@ = ? OR @ > ?)", "@ + ? > @",
+            "@ = ?",
+            "@<?",
+            "@ <> ?",
+            "@ >= ? AND id < 30",
+            "@ BETWEEN ? AND ?",
+            "@ IN (?, ?, ?)",
+            "NOT (@ = ? OR @ > ?)",
+            "@ + ? > @",
             "id IN (SELECT id FROM t WHERE @ <= ? ORDER BY 1 LIMIT 3)");
     private static final List<String> STATEMENTS = List.of(
             "SELECT * FROM t WHERE %s ORDER BY 1",
@@ -36,21 +63,29 @@ class ExtractedLiteralTest extends EngineTestBase {
 
     @Test
     void sharedPlanEqualsOwnPlan() {
-        local.execute("CREATE TABLE t (id int PRIMARY KEY, small int2, amount numeric(5,2), ratio real, name text, code varchar(3), padded char(4), attributes jsonb, day date, created timestamptz)");
+        local.execute(
+                "CREATE TABLE t (id int PRIMARY KEY, small int2, amount numeric(5,2), ratio real, name text, code varchar(3), padded char(4), attributes jsonb, day date, created timestamptz)");
         for (int firstId = 0; firstId < 60; firstId += 20) {
             cluster.compactTables(databaseName);
             local.execute("""
                     INSERT INTO t SELECT g, nullif(g %% 9, 8), g / 2.0, g / 10.0, n, n, n, jsonb_build_object('k', n), d, d
                     FROM generate_series(%d, %<d + 19) g, LATERAL (SELECT 'n' || g %% 4 AS n, date '2024-01-01' + g %% 10 AS d) s""".formatted(firstId));
         }
-        local.execute("DELETE FROM t WHERE id % 11 = 0; ALTER TABLE t ADD added numeric DEFAULT 2.5; SET TimeZone = 'Asia/Tokyo'");
+        local.execute(
+                "DELETE FROM t WHERE id % 11 = 0; ALTER TABLE t ADD added numeric DEFAULT 2.5; SET TimeZone = 'Asia/Tokyo'");
         Random random = new Random(Long.getLong("wharf.seed", 1));
         for (int formIndex = 0; formIndex < 450; formIndex++) {
             String columns = draw(random, List.copyOf(LITERALS_BY_COLUMNS.keySet()));
-            String form = draw(random, STATEMENTS).formatted(draw(random, CONDITIONS)).replace("@", draw(random, Splitter.on(' ').splitToList(columns)));
+            String form = draw(random, STATEMENTS)
+                    .formatted(draw(random, CONDITIONS))
+                    .replace("@", draw(random, Splitter.on(' ').splitToList(columns)));
             for (int iteration = 0; iteration < 5; iteration++) {
-                String sql = Pattern.compile("\\?").matcher(form).replaceAll(_ -> draw(random, LITERALS_BY_COLUMNS.get(columns)));
-                assertThat(runStatement(sql, List.of())).as(sql).isEqualTo(runStatement(sql + " ", List.of(SqlType.TEXT)));
+                String sql = Pattern.compile("\\?")
+                        .matcher(form)
+                        .replaceAll(_ -> draw(random, LITERALS_BY_COLUMNS.get(columns)));
+                assertThat(runStatement(sql, List.of()))
+                        .as(sql)
+                        .isEqualTo(runStatement(sql + " ", List.of(SqlType.TEXT)));
             }
         }
         assertThat(sharedPlanCount).isGreaterThan(400);
@@ -67,7 +102,12 @@ class ExtractedLiteralTest extends EngineTestBase {
     }
 
     private static boolean hasSharedPlan(PreparedStatement statement) {
-        return ((StatementHandle) statement).getLastPlan().getBoundStatement().parameterTypes().size() > statement.getParameterTypes().size();
+        return ((StatementHandle) statement)
+                        .getLastPlan()
+                        .getBoundStatement()
+                        .parameterTypes()
+                        .size()
+                > statement.getParameterTypes().size();
     }
 
     private static String draw(Random random, List<String> choices) {
@@ -77,7 +117,8 @@ class ExtractedLiteralTest extends EngineTestBase {
     private String runStatement(String sql, List<SqlType> declaredTypes) {
         local.execute("BEGIN");
         try {
-            PreparedStatement statement = local.session.prepareStatement(local.session.parseStatements(sql).getFirst(), declaredTypes);
+            PreparedStatement statement = local.session.prepareStatement(
+                    local.session.parseStatements(sql).getFirst(), declaredTypes);
             sharedPlanCount += hasSharedPlan(statement) ? 1 : 0;
             return statement.getResultColumns() + " " + local.execute(statement, new Object[declaredTypes.size()]);
         } catch (WharfException e) {

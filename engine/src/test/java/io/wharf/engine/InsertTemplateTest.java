@@ -1,7 +1,7 @@
 package io.wharf.engine;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** An INSERT whose rows are data must behave as one whose rows are expressions. A comment after VALUES selects the latter. */
 class InsertTemplateTest extends EngineTestBase {
@@ -33,12 +34,18 @@ class InsertTemplateTest extends EngineTestBase {
 
     private static final List<TypeFamily> FAMILIES = List.of(
             new TypeFamily("int2|int4|int8|oid", "1|-7|007|300|70000|-2147483648|3000000000|9223372036854775807| 3 "),
-            new TypeFamily("int4|int8|numeric|numeric(6, 2)|numeric(30,1)|float4|double precision", "1|-2|0|2.5|1.005|-0.004|9999.995|1e2|1.5e-3|16777217"),
-            new TypeFamily("text|varchar|character varying(3)|char(3)|bpchar|name", "a||é'|ab  |abcd|a\\|😀|null|12|true"),
-            new TypeFamily("date|timestamp|timestamp(0)|TIMESTAMP WITH TIME ZONE|time", "2024-02-29 10:00:00.5|2024-01-01 00:30:00+02|2024-03-31T02:30:00|infinity"),
+            new TypeFamily(
+                    "int4|int8|numeric|numeric(6, 2)|numeric(30,1)|float4|double precision",
+                    "1|-2|0|2.5|1.005|-0.004|9999.995|1e2|1.5e-3|16777217"),
+            new TypeFamily(
+                    "text|varchar|character varying(3)|char(3)|bpchar|name", "a||é'|ab  |abcd|a\\|😀|null|12|true"),
+            new TypeFamily(
+                    "date|timestamp|timestamp(0)|TIMESTAMP WITH TIME ZONE|time",
+                    "2024-02-29 10:00:00.5|2024-01-01 00:30:00+02|2024-03-31T02:30:00|infinity"),
             new TypeFamily("boolean|bool|text", "true|FALSE|t|1"),
             new TypeFamily("json|jsonb|jsonb|varchar", "{\"b\":1, \"a\":[2.0]}|null|\"é\"|1|{"),
-            new TypeFamily("uuid|uuid|bytea|text", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|A0EEBC999C0B4EF8BB6D6BB9BD380A11"),
+            new TypeFamily(
+                    "uuid|uuid|bytea|text", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|A0EEBC999C0B4EF8BB6D6BB9BD380A11"),
             new TypeFamily("int[]|int8[]|numeric(3,1)[]|varchar(2)[]", "{}|{1,NULL}|{22,333}"),
             new TypeFamily("interval|time|time(1)", "01:02:03.55|23:00"));
 
@@ -61,15 +68,20 @@ class InsertTemplateTest extends EngineTestBase {
         int acceptedCount = 0;
         for (int tableIndex = 0; tableIndex < 90; tableIndex++) {
             TypeFamily family = FAMILIES.get(tableIndex % FAMILIES.size());
-            local.execute(("BEGIN; CREATE TABLE t (id int PRIMARY KEY, a %s, b %s, c int DEFAULT 5 CHECK (c <> 300), d text DEFAULT 'd');"
-                            + "INSERT INTO t (id) SELECT generate_series(1, 4); SAVEPOINT filled")
-                    .formatted(draw(random, family.types), draw(random, family.types)).replace("bpchar", "char(4)"));
+            local.execute(
+                    ("BEGIN; CREATE TABLE t (id int PRIMARY KEY, a %s, b %s, c int DEFAULT 5 CHECK (c <> 300), d text DEFAULT 'd');"
+                                    + "INSERT INTO t (id) SELECT generate_series(1, 4); SAVEPOINT filled")
+                            .formatted(draw(random, family.types), draw(random, family.types))
+                            .replace("bpchar", "char(4)"));
             for (int iteration = 0; iteration < 60; iteration++) {
                 Insert insert = new Insert();
-                String rows = drawRows(random, family, insert) + draw(random, CLAUSES) + " RETURNING id, a::text, b::text, c, d";
+                String rows = drawRows(random, family, insert) + draw(random, CLAUSES)
+                        + " RETURNING id, a::text, b::text, c, d";
                 List<String> expected = runInsert("INSERT INTO t (id, a, b, c) VALUES/**/" + rows, insert);
                 assertThat(runInsert("INSERT INTO t (id, a, b, c) VALUES    " + rows, insert))
-                        .as("%s with %s of %s, binary %s, table %d", rows, insert.parameterTexts, insert.declaredTypes, insert.binaryIndexes, tableIndex)
+                        .as(
+                                "%s with %s of %s, binary %s, table %d",
+                                rows, insert.parameterTexts, insert.declaredTypes, insert.binaryIndexes, tableIndex)
                         .isEqualTo(expected);
                 acceptedCount += expected.getLast().startsWith("INSERT") ? 1 : 0;
             }
@@ -81,9 +93,14 @@ class InsertTemplateTest extends EngineTestBase {
     @Test
     void sharesOnePlanAmongRowCountsTypesAndComments() {
         BoundPlan plan = getPlan("INSERT INTO accounts VALUES ($1, $2)");
-        assertThat(List.of(
-                        getPlan("INSERT INTO accounts VALUES ($1, $2), ($3, $4::int)", SqlType.UNKNOWN, SqlType.SMALLINT),
-                        getPlan("/* a */ INSERT INTO accounts VALUES (1, NULL), (2, E'3'), (('4'::int8), CAST($1 AS int)) -- b")))
+        assertThat(
+                        List.of(
+                                getPlan(
+                                        "INSERT INTO accounts VALUES ($1, $2), ($3, $4::int)",
+                                        SqlType.UNKNOWN,
+                                        SqlType.SMALLINT),
+                                getPlan(
+                                        "/* a */ INSERT INTO accounts VALUES (1, NULL), (2, E'3'), (('4'::int8), CAST($1 AS int)) -- b")))
                 .containsOnly(plan);
     }
 
@@ -91,16 +108,19 @@ class InsertTemplateTest extends EngineTestBase {
     void sharesPlanAmongOuterComments() {
         assertThat(getPlan("/* trace 1 */ SELECT * FROM accounts WHERE id = $1"))
                 .isSameAs(getPlan("SELECT * FROM accounts WHERE id = $1; -- trace 2"));
-        assertThat(local.expectError("/*😀*/ SELECT missing", "42703").getPosition()).isEqualTo(14);
+        assertThat(local.expectError("/*😀*/ SELECT missing", "42703").getPosition())
+                .isEqualTo(14);
     }
 
     @Test
     void convertsOriginalValuesAfterColumnTypeChanges() {
         local.execute("CREATE TABLE t (a int, b int)");
-        PreparedStatement statement = prepare("INSERT INTO t VALUES ('007', $1), ('08', $2)", List.of(SqlType.NUMERIC, SqlType.NUMERIC));
+        PreparedStatement statement =
+                prepare("INSERT INTO t VALUES ('007', $1), ('08', $2)", List.of(SqlType.NUMERIC, SqlType.NUMERIC));
         Insert insert = new Insert();
         insert.parameterTexts.addAll(List.of("1.5", "2.25"));
-        List<Object> parameters = statement.tryDecodeParameters(encodeParameters(insert, statement.getParameterTypes()));
+        List<Object> parameters =
+                statement.tryDecodeParameters(encodeParameters(insert, statement.getParameterTypes()));
         local.execute("ALTER TABLE t ALTER a TYPE text, ALTER b TYPE numeric");
         local.execute(statement, parameters.toArray());
         assertThat(local.query("TABLE t")).containsExactly("007|1.5", "08|2.25");
@@ -111,7 +131,9 @@ class InsertTemplateTest extends EngineTestBase {
     @Test
     void generatesValuesOnlyForRowsWithDefault() {
         local.execute("CREATE TABLE t (a serial, b serial, c uuid)");
-        assertThat(local.query("INSERT INTO t VALUES (DEFAULT, DEFAULT, gen_random_uuid()), (9, DEFAULT, gen_random_uuid()), (DEFAULT, DEFAULT, gen_random_uuid()) RETURNING a, b"))
+        assertThat(
+                        local.query(
+                                "INSERT INTO t VALUES (DEFAULT, DEFAULT, gen_random_uuid()), (9, DEFAULT, gen_random_uuid()), (DEFAULT, DEFAULT, gen_random_uuid()) RETURNING a, b"))
                 .containsExactly("1|1", "9|2", "2|3");
         assertThat(local.queryValue("SELECT count(DISTINCT c) FROM t")).isEqualTo("3");
     }
@@ -132,9 +154,12 @@ class InsertTemplateTest extends EngineTestBase {
 
     private static String drawRows(Random random, TypeFamily family, Insert insert) {
         return IntStream.rangeClosed(0, random.nextInt(3))
-                .mapToObj(_ -> "(%d, %s, %s, %s)".formatted(
-                        random.nextInt(12), drawValue(random, family, insert), drawValue(random, family, insert),
-                        random.nextInt(4) == 0 ? drawValue(random, FAMILIES.getFirst(), insert) : "DEFAULT"))
+                .mapToObj(_ -> "(%d, %s, %s, %s)"
+                        .formatted(
+                                random.nextInt(12),
+                                drawValue(random, family, insert),
+                                drawValue(random, family, insert),
+                                random.nextInt(4) == 0 ? drawValue(random, FAMILIES.getFirst(), insert) : "DEFAULT"))
                 .collect(Collectors.joining(","));
     }
 
@@ -151,14 +176,19 @@ class InsertTemplateTest extends EngineTestBase {
                 if (insert.parameterTexts.isEmpty() || random.nextInt(20) > 0) {
                     insert.binaryIndexes.set(insert.parameterTexts.size(), random.nextBoolean());
                     insert.parameterTexts.add(random.nextInt(5) == 0 ? null : text);
-                    insert.declaredTypes.add(random.nextBoolean() ? SqlType.UNKNOWN : Parser.parseType(draw(random, family.types)).removeModifiers());
+                    insert.declaredTypes.add(
+                            random.nextBoolean()
+                                    ? SqlType.UNKNOWN
+                                    : Parser.parseType(draw(random, family.types))
+                                            .removeModifiers());
                 }
                 yield "$" + insert.parameterTexts.size();
             }
         };
         return operand.equals("DEFAULT") || random.nextInt(4) > 0
                 ? operand
-                : draw(random, List.of("%s::%s", "(%s::%s)", "cast(%s AS %s)")).formatted(operand, draw(random, family.types));
+                : draw(random, List.of("%s::%s", "(%s::%s)", "cast(%s AS %s)"))
+                        .formatted(operand, draw(random, family.types));
     }
 
     private static <T> T draw(Random random, List<T> choices) {
@@ -175,7 +205,9 @@ class InsertTemplateTest extends EngineTestBase {
             EncodedValues encoded = encodeParameters(insert, types);
             List<Object> parameters = statement.tryDecodeParameters(encoded);
             if (parameters == null) {
-                parameters = IntStream.range(0, types.size()).mapToObj(index -> encoded.parseValue(index, types.get(index))).toList();
+                parameters = IntStream.range(0, types.size())
+                        .mapToObj(index -> encoded.parseValue(index, types.get(index)))
+                        .toList();
             }
             outcomes.add("bound");
             TestSession.Result result = local.execute(statement, parameters.toArray());
@@ -201,12 +233,14 @@ class InsertTemplateTest extends EngineTestBase {
             }
             lengths[index] = text == null ? -1 : output.size() - offsets[index];
         }
-        return new EncodedValues(output.toByteArray(), offsets, lengths, insert.binaryIndexes::get, local.session.getTimeZone());
+        return new EncodedValues(
+                output.toByteArray(), offsets, lengths, insert.binaryIndexes::get, local.session.getTimeZone());
     }
 
     private static boolean tryWriteBinary(String text, SqlType type, OutputBuffer output) {
         try {
-            BinaryFormat.writeValue(ColumnVector.of(type, List.of(TextFormat.parseValue(text, type, ZoneOffset.UTC))), 0, output);
+            BinaryFormat.writeValue(
+                    ColumnVector.of(type, List.of(TextFormat.parseValue(text, type, ZoneOffset.UTC))), 0, output);
             return true;
         } catch (WharfException _) {
             return false;

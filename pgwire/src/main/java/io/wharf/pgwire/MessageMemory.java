@@ -1,15 +1,13 @@
 package io.wharf.pgwire;
 
-import java.util.List;
-import java.util.function.LongConsumer;
-import io.wharf.sql.parser.Parser;
 import com.google.common.math.LongMath;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.engine.api.SqlSession;
-import io.wharf.sql.parser.Parser;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** The heap that one connection has reserved for its current message, and for what is parsed from it. */

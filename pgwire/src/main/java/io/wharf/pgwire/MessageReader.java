@@ -1,6 +1,5 @@
 package io.wharf.pgwire;
 
-import java.util.List;
 import com.google.common.primitives.Chars;
 import com.google.common.primitives.Ints;
 import io.wharf.common.CancellationPoints;
@@ -10,6 +9,7 @@ import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.format.Utf8;
 import io.wharf.engine.api.SqlSession;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a client's bytes into messages and reads the fields of the current one in place. */
@@ -72,7 +72,8 @@ final class MessageReader {
     }
 
     /** See {@link MessageMemory#parseStatements}. */
- List<SqlSession.ParsedStatement> parseStatements(SqlSession session, String sql) { return memory.parseStatements(session, sql);
+    List<SqlSession.ParsedStatement> parseStatements(SqlSession session, String sql) {
+        return memory.parseStatements(session, sql);
     }
 
     /** Reserves the heap for the array in the next {@code length} bytes. */
@@ -150,12 +151,12 @@ final class MessageReader {
 
     int readUnsignedShort() {
         int offset = skipBytes(Short.BYTES);
- return Chars.fromBytes(buffer[offset], buffer[offset + 1]);
+        return Chars.fromBytes(buffer[offset], buffer[offset + 1]);
     }
 
     int readInt() {
         int offset = skipBytes(Integer.BYTES);
- return Ints.fromBytes(buffer[offset], buffer[offset + 1], buffer[offset + 2], buffer[offset + 3]);
+        return Ints.fromBytes(buffer[offset], buffer[offset + 1], buffer[offset + 2], buffer[offset + 3]);
     }
 
     String readText(int length) {

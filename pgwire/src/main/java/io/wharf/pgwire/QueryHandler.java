@@ -1,20 +1,17 @@
 package io.wharf.pgwire;
 
-import io.wharf.data.format.EncodedValues;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.data.format.BinaryFormat;
-import io.wharf.data.format.TextFormat;
+import io.wharf.data.format.EncodedValues;
 import io.wharf.engine.api.NamedObjects;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.ParsedStatement;
 import io.wharf.engine.api.SqlSession.PreparedStatement;
 import io.wharf.engine.api.SqlSession.TransactionStatus;
 import io.wharf.sql.command.ResultColumn;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -194,8 +191,8 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private void restoreUnnamedPlan(StatementText text) {
-        PreparedStatement statement =
-                session.prepareStatement(reader.parseStatements(session, text.sql).getFirst(), text.parameterTypes);
+        PreparedStatement statement = session.prepareStatement(
+                reader.parseStatements(session, text.sql).getFirst(), text.parameterTypes);
         if (!Objects.equals(statement.getResultColumns(), text.columns)) {
             throw new WharfException(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
@@ -212,8 +209,7 @@ final class QueryHandler implements AutoCloseable {
         String portalName = reader.readString();
         String statementName = reader.readString();
         PreparedStatement statement = getStatement(statementName);
-        List<@Nullable Object> parameters =
-                readParameters(statementName, statement);
+        List<@Nullable Object> parameters = readParameters(statementName, statement);
         List<ResultColumn> columns = statement == null ? null : statement.getResultColumns();
         FormatCodes resultFormats =
                 FormatCodes.readCodes(reader, columns == null ? 0 : columns.size(), "result columns");
@@ -426,7 +422,7 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private List<@Nullable Object> readParameters(String statementName, @Nullable PreparedStatement statement) {
- List<SqlType> types = statement == null ? List.of() : statement.getParameterTypes();
+        List<SqlType> types = statement == null ? List.of() : statement.getParameterTypes();
         FormatCodes formats = FormatCodes.readCodes(reader, types.size(), "parameters");
         int parameterCount = reader.readUnsignedShort();
         if (parameterCount != types.size()) {
@@ -436,7 +432,8 @@ final class QueryHandler implements AutoCloseable {
         }
         int[] offsets = new int[parameterCount];
         int[] lengths = new int[parameterCount];
-        EncodedValues encoded = new EncodedValues(reader.getBuffer(), offsets, lengths, formats::isBinary, session.getTimeZone());
+        EncodedValues encoded =
+                new EncodedValues(reader.getBuffer(), offsets, lengths, formats::isBinary, session.getTimeZone());
         int index = 0;
         try {
             for (; index < parameterCount; index++) {

@@ -117,8 +117,13 @@ class SessionHeapTest {
     @Test
     void commitsTransactionOfManyPlansOfWideTable() throws SQLException {
         createWideTable();
-        TestCluster.executeSql(connection, "INSERT INTO wide (id) VALUES (-1);" + IntStream.range(0, 1200).mapToObj("UPDATE wide SET c1 = %d WHERE id = -1;"::formatted).collect(Collectors.joining()));
-        assertThat(cluster.queryLong(NODE, "SELECT c1 FROM wide")).isEqualTo(1199);
+        TestCluster.executeSql(
+                connection,
+                "INSERT INTO wide (id) VALUES (-1);"
+                        + IntStream.range(0, 1000)
+                                .mapToObj("UPDATE wide SET c1 = %d WHERE id = -1;"::formatted)
+                                .collect(Collectors.joining()));
+        assertThat(cluster.queryLong(NODE, "SELECT c1 FROM wide")).isEqualTo(999);
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.wharf.data.format;
 
-import java.util.Arrays;
 import io.wharf.data.SqlType;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ public record EncodedValues(byte[] bytes, int[] offsets, int[] lengths, IntPredi
         int[] newOffsets = new int[offsets.length];
         Arrays.setAll(newOffsets, index -> offsets[index] - offsets[0]);
         int endOffset = offsets[offsets.length - 1] + Math.max(0, lengths[lengths.length - 1]);
-        return new EncodedValues(Arrays.copyOfRange(bytes, offsets[0], endOffset), newOffsets, lengths, binaryIndexes, timeZone);
+        return new EncodedValues(
+                Arrays.copyOfRange(bytes, offsets[0], endOffset), newOffsets, lengths, binaryIndexes, timeZone);
     }
 
     public long getSizeBytes() {

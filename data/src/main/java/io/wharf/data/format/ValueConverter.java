@@ -23,8 +23,8 @@ public final class ValueConverter {
     private final boolean parsesAsTarget;
     private final boolean convertsIntegers;
 
-/** Whether a string is cast to the target type, as drivers do for the types that they lack. */
- private final boolean castsText;
+    /** Whether a string is cast to the target type, as drivers do for the types that they lack. */
+    private final boolean castsText;
 
     /** {@code sourceType} has no modifiers. */
     public ValueConverter(SqlType sourceType, @Nullable SqlType castType, VectorBuilder builder, ZoneId castTimeZone) {
@@ -36,12 +36,15 @@ public final class ValueConverter {
         SqlType middleType = Objects.requireNonNullElse(castType, sourceType);
         // An explicit cast differs from an assignment only in that it cuts a string.
         boolean castIsRedundant = middleType.equals(sourceType)
-                || (middleType.equals(targetType) && (targetType.kind() == TypeKind.NUMERIC || targetType.getVectorKind() == VectorKind.LONG))
+                || (middleType.equals(targetType)
+                        && (targetType.kind() == TypeKind.NUMERIC || targetType.getVectorKind() == VectorKind.LONG))
                 || (isText(middleType) && isText(sourceType) && middleType.precision() == SqlType.UNSPECIFIED);
         this.parsesAsTarget = castIsRedundant
                 && (sourceType.equals(targetType.removeModifiers()) || (isText(sourceType) && isText(targetType)));
-        this.castsText = isText(sourceType) && middleType.equals(targetType) && (targetType.kind() == TypeKind.JSONB || targetType.kind() == TypeKind.UUID);
- this.convertsIntegers = castIsRedundant && isInteger(sourceType) && isInteger(targetType);
+        this.castsText = isText(sourceType)
+                && middleType.equals(targetType)
+                && (targetType.kind() == TypeKind.JSONB || targetType.kind() == TypeKind.UUID);
+        this.convertsIntegers = castIsRedundant && isInteger(sourceType) && isInteger(targetType);
     }
 
     public boolean convertsFrom(SqlType otherSourceType, @Nullable SqlType otherCastType) {
@@ -50,8 +53,10 @@ public final class ValueConverter {
 
     /** Appends a value in the text format. {@code timeZone} applies if it names none. */
     public void appendText(byte[] bytes, int offset, int length, ZoneId timeZone) {
-        if (parsesAsTarget || castsText) { TextFormat.appendValue(bytes, offset, length, builder, timeZone);
-        } else if (!convertsIntegers || !tryAppendInteger(CanonicalText.parseLong(bytes, offset, offset + length, sourceType, timeZone))) {
+        if (parsesAsTarget || castsText) {
+            TextFormat.appendValue(bytes, offset, length, builder, timeZone);
+        } else if (!convertsIntegers
+                || !tryAppendInteger(CanonicalText.parseLong(bytes, offset, offset + length, sourceType, timeZone))) {
             appendValue(TextFormat.parseValue(Utf8.decodeText(bytes, offset, length), sourceType, timeZone));
         }
     }
@@ -59,18 +64,18 @@ public final class ValueConverter {
     public void appendBinary(byte[] bytes, int offset, int length) {
         if (parsesAsTarget) {
             BinaryFormat.appendValue(bytes, offset, length, builder);
- } else if (castsText) {
- TextFormat.appendValue(bytes, offset, length, builder, castTimeZone);
+        } else if (castsText) {
+            TextFormat.appendValue(bytes, offset, length, builder, castTimeZone);
         } else if (!convertsIntegers || !tryAppendInteger(BinaryFormat.parseLong(bytes, offset, length, sourceType))) {
             appendValue(BinaryFormat.parseValue(bytes, offset, length, sourceType));
         }
     }
 
     public void appendNull() {
- builder.appendNull();
- }
+        builder.appendNull();
+    }
 
- public void appendValue(@Nullable Object value) {
+    public void appendValue(@Nullable Object value) {
         SqlType middleType = Objects.requireNonNullElse(castType, sourceType);
         Object middleValue = castValue(value, sourceType, middleType, CastContext.EXPLICIT);
         builder.appendValue(castValue(middleValue, middleType, builder.getType(), CastContext.ASSIGNMENT));
@@ -81,7 +86,8 @@ public final class ValueConverter {
     }
 
     private boolean tryAppendInteger(long value) {
-        boolean fits = value != CanonicalText.UNRECOGNIZED && Numerics.isInRange(value, builder.getType().kind());
+        boolean fits = value != CanonicalText.UNRECOGNIZED
+                && Numerics.isInRange(value, builder.getType().kind());
         if (fits) {
             builder.appendLong(value);
         }

@@ -65,7 +65,9 @@ public final class SessionMemory {
 
     /** See {@link SqlSession#retainStatement}. A statement that several sessions share counts once. */
     public SqlSession.Retention retainStatement(SqlSession.@Nullable PreparedStatement statement, long extraBytes) {
-        long ownBytes = BYTES_PER_HANDLE + extraBytes + (statement instanceof StatementHandle insert ? insert.estimateListedRowBytes() : 0);
+        long ownBytes = BYTES_PER_HANDLE
+                + extraBytes
+                + (statement instanceof StatementHandle insert ? insert.estimateListedRowBytes() : 0);
         statementAccount.acquireBytes(ownBytes);
         if (!(statement instanceof StatementHandle handle)) {
             return () -> statementAccount.addBytes(-ownBytes);

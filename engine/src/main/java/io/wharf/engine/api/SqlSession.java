@@ -1,13 +1,13 @@
 package io.wharf.engine.api;
 
-import java.util.function.LongConsumer;
-import io.wharf.sql.parser.Parser;
-import io.wharf.data.format.EncodedValues;
 import io.wharf.data.SqlType;
+import io.wharf.data.format.EncodedValues;
 import io.wharf.data.vector.RowStream;
 import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.parser.Parser;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

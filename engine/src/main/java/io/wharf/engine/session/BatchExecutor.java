@@ -42,7 +42,8 @@ record BatchExecutor(SessionState session) {
         StatementBatch batch = new StatementBatch();
         for (SqlSession.Execution execution : executions) {
             batch.addExecution(
-                    findBatchableWrite((StatementHandle) execution.statement()).orElseThrow(), ((StatementHandle) execution.statement()).convertParameters(execution.parameters()),
+                    findBatchableWrite((StatementHandle) execution.statement()).orElseThrow(),
+                    ((StatementHandle) execution.statement()).convertParameters(execution.parameters()),
                     () -> run.createBatchRun((StatementHandle) execution.statement(), execution.parameters()));
         }
         WriteStatement statement = new WriteStatement(
@@ -73,6 +74,10 @@ record BatchExecutor(SessionState session) {
     }
 
     private static Optional<PointWrite> findBatchableWrite(StatementHandle statement) {
-        return statement.getLastPlan().getQueries().findPointWrite().filter(write -> write.isBatchable() && !statement.listsSeveralRows());
+        return statement
+                .getLastPlan()
+                .getQueries()
+                .findPointWrite()
+                .filter(write -> write.isBatchable() && !statement.listsSeveralRows());
     }
 }

@@ -1,7 +1,5 @@
 package io.wharf.engine.session;
 
-import io.wharf.sql.binder.BindEnvironment;
-import io.wharf.sql.ast.ListedRows;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
@@ -82,8 +80,14 @@ final class CommandExecutor {
                 catalog,
                 session.settings.getValues(),
                 new SearchPathFilter(session.access, false),
-                environment -> StatementHandle.prepareStatement(statement, session.services.statementCache(), session.database.getDatabase().getId(), environment, parameterTypes, point -> openVersionUnbound(point, catalog)));
-if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
+                environment -> StatementHandle.prepareStatement(
+                        statement,
+                        session.services.statementCache(),
+                        session.database.getDatabase().getId(),
+                        environment,
+                        parameterTypes,
+                        point -> openVersionUnbound(point, catalog)));
+        if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
         return handle;

@@ -1,6 +1,5 @@
 package io.wharf.engine.session;
 
-import java.util.function.LongConsumer;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SessionClient;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

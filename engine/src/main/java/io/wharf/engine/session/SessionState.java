@@ -2,7 +2,6 @@ package io.wharf.engine.session;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
-import java.util.function.LongConsumer;
 import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.common.Cancellation;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,10 +101,10 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     List<SharedStatement> parseStatements(String sql) {
- return parseStatements(sql, null);
- }
+        return parseStatements(sql, null);
+    }
 
- List<SharedStatement> parseStatements(String sql, @Nullable LongConsumer reserveTokens) {
+    List<SharedStatement> parseStatements(String sql, @Nullable LongConsumer reserveTokens) {
         List<SharedStatement> statements =
                 services.statementCache().parseStatements(database.getDatabase().getId(), sql, reserveTokens);
         if (!statements.isEmpty()) {

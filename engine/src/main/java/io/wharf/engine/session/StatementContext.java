@@ -1,14 +1,12 @@
 package io.wharf.engine.session;
 
-import io.wharf.data.ColumnDefinition;
-import io.wharf.sql.binder.ListedValues;
-import io.wharf.sql.plan.Plan;
 import com.google.common.base.Suppliers;
 import io.wharf.commit.Database;
 import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SessionContext;
@@ -21,6 +19,8 @@ import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.binder.ListedValues;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.SystemRows;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
@@ -52,7 +52,7 @@ final class StatementContext implements SessionContext {
     private @Nullable SchemaCatalog lastCatalog;
     private volatile List<String> boundSearchPath;
     private volatile List<ColumnDefinition> listedColumns = List.of();
- private volatile boolean settingsFrozen;
+    private volatile boolean settingsFrozen;
     private volatile BooleanSupplier canReadViewSources = () -> true;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
@@ -74,10 +74,10 @@ final class StatementContext implements SessionContext {
     }
 
     void setListedColumns(List<ColumnDefinition> columns) {
- listedColumns = columns;
- }
+        listedColumns = columns;
+    }
 
- void setViewSourceCheck(BooleanSupplier check) {
+    void setViewSourceCheck(BooleanSupplier check) {
         canReadViewSources = check;
     }
 
@@ -104,20 +104,22 @@ final class StatementContext implements SessionContext {
     ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         lastCatalog = snapshot.getCatalog();
         Supplier<SystemRows> systemRows = Suppliers.memoize(() -> createSystemRows(snapshot));
-        Function<String, List<RowBatch>> readInput = name -> name.equals(Plan.InputRelation.LISTED_ROWS_NAME) ? List.of(decodeListedRows()) : Objects.requireNonNullElseGet(
-                inputs.get(name),
-                () -> List.of(
-                        SESSION_RELATION_NAMES.contains(name)
-                                ? sessionRelations.computeIfAbsent(name, systemRows.get()::readRelation)
-                                : systemRows.get().readRelation(name)));
+        Function<String, List<RowBatch>> readInput = name -> name.equals(Plan.InputRelation.LISTED_ROWS_NAME)
+                ? List.of(decodeListedRows())
+                : Objects.requireNonNullElseGet(
+                        inputs.get(name),
+                        () -> List.of(
+                                SESSION_RELATION_NAMES.contains(name)
+                                        ? sessionRelations.computeIfAbsent(name, systemRows.get()::readRelation)
+                                        : systemRows.get().readRelation(name)));
         return new ExecutionContext(snapshot, parameters, readInput, this, cancellation);
     }
 
     private RowBatch decodeListedRows() {
- return Objects.requireNonNull(ListedValues.findAmong(parameters)).decodeRows(listedColumns, getTimeZone());
- }
+        return Objects.requireNonNull(ListedValues.findAmong(parameters)).decodeRows(listedColumns, getTimeZone());
+    }
 
- private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
+    private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
         return new SystemRows(
                 snapshot.getCatalog(), boundSearchPath, new SessionInformation(session, snapshot, transaction));
     }

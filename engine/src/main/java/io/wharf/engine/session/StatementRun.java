@@ -1,6 +1,5 @@
 package io.wharf.engine.session;
 
-import io.wharf.engine.statement.SharedStatement;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
@@ -10,6 +9,7 @@ import io.wharf.engine.access.Principal;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a prepared statement, with the settings and the time at which it started. */
 final class StatementRun implements StatementScope, SchemaHistory {
-    
 
     private record PrivilegeCheck(Principal user, BoundPlan plan, SchemaCatalog catalog) {}
 
@@ -146,7 +145,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
             return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
         });
         pastTables = plan.getBoundStatement().pastTables();
- context.setListedColumns(plan.getBoundStatement().listedColumns());
+        context.setListedColumns(plan.getBoundStatement().listedColumns());
         checkPrivileges(plan, catalog);
         if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
             context.setViewSourceCheck(
@@ -213,7 +212,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     @Override
-    public SharedStatement getSharedStatement() { return statement.getSharedStatement();
+    public SharedStatement getSharedStatement() {
+        return statement.getSharedStatement();
     }
 
     @Override

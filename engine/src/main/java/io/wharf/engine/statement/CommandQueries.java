@@ -1,9 +1,7 @@
 package io.wharf.engine.statement;
 
-import java.util.ArrayList;
-import java.time.ZoneId;
-import io.wharf.data.Casts;
 import com.google.common.base.Suppliers;
+import io.wharf.data.Casts;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
@@ -20,6 +18,8 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -39,7 +39,7 @@ public final class CommandQueries {
     private final Supplier<Boolean> changesSettings;
     private final Supplier<Boolean> readsStatementTime;
     private final Supplier<List<Expression.Cast>> parameterCasts = Suppliers.memoize(this::listParameterCasts);
- private volatile boolean constantsAreChecked;
+    private volatile boolean constantsAreChecked;
 
     CommandQueries(Command command, List<SqlType> parameterTypes, List<Plan> definitionPlans, QueryExecutor executor) {
         this.definitionPlans = definitionPlans;

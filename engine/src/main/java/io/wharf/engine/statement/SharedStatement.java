@@ -1,17 +1,10 @@
 package io.wharf.engine.statement;
 
 import io.wharf.common.WharfException;
-import java.util.function.LongConsumer;
-import io.wharf.sql.ast.WriteSyntax;
-import io.wharf.sql.ast.QuerySyntax;
-
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.executor.QueryExecutor;
-import io.wharf.sql.ast.LiteralRows;
-import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
-import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
@@ -29,7 +22,6 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     private static final int MAX_PLAN_COUNT = 8;
     private static final long BYTES_PER_STATEMENT = 1024;
     private static final long BYTES_PER_CHARACTER = 24;
-    
 
     private final ParsedStatement syntax;
     private final QueryExecutor executor;
@@ -41,7 +33,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     private @Nullable SharedStatement uncommented;
 
- public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
+    public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
         this.syntax = syntax;
         this.executor = executor;
     }
@@ -92,10 +84,10 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     }
 
     boolean isCached() {
- return sizeListener != null || (uncommented != null && uncommented.isCached());
- }
+        return sizeListener != null || (uncommented != null && uncommented.isCached());
+    }
 
- void startCaching(LongConsumer listener) {
+    void startCaching(LongConsumer listener) {
         sizeListener = listener;
     }
 
@@ -110,12 +102,18 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
      *
      * @param stalePlan the caller's previous plan, if it has one
      */
-    BoundPlan getPlan(BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history, @Nullable BoundPlan stalePlan) {
+    BoundPlan getPlan(
+            BindEnvironment environment,
+            List<SqlType> declaredTypes,
+            SchemaHistory history,
+            @Nullable BoundPlan stalePlan) {
         if (uncommented != null) {
             try {
                 return uncommented.getPlan(environment, declaredTypes, history, stalePlan);
             } catch (WharfException e) {
-                throw e.getPosition() == 0 ? e : e.withPosition(e.getPosition() + syntax.source().codePointCount(0, syntax.startOffset()));
+                throw e.getPosition() == 0
+                        ? e
+                        : e.withPosition(e.getPosition() + syntax.source().codePointCount(0, syntax.startOffset()));
             }
         }
         BoundPlan plan = findPlan(environment, declaredTypes);

@@ -1,22 +1,22 @@
 package io.wharf.engine.statement;
 
-import io.wharf.sql.parser.ExtractedLiterals;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.ast.ListedRows;
-import java.util.function.LongConsumer;
-import java.util.Objects;
 import com.google.common.primitives.Ints;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.command.AccessCommand;
+import io.wharf.sql.parser.ExtractedLiterals;
 import io.wharf.sql.parser.Parser;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's parsed statement texts and, through them, their plans. Thread-safe and bounded. */
 public final class StatementCache {
@@ -50,7 +50,7 @@ public final class StatementCache {
     }
 
     /** Returns the statements in {@code sql}. Sessions of one database get the same instances. {@code reserveTokens} is that of {@link Parser#parseStatements}. */
- public List<SharedStatement> parseStatements(String databaseId, String sql, @Nullable LongConsumer reserveTokens) {
+    public List<SharedStatement> parseStatements(String databaseId, String sql, @Nullable LongConsumer reserveTokens) {
         if (sql.length() > MAX_TEXT_LENGTH || (sql.length() > MAX_LITERAL_TEXT_LENGTH && !sql.contains("$1"))) {
             return parseText(sql, reserveTokens);
         }
@@ -58,9 +58,9 @@ public final class StatementCache {
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
             if (reserveTokens != null) {
- reserveTokens.accept(cached.tokenCount().get());
- }
- return cached.statements();
+                reserveTokens.accept(cached.tokenCount().get());
+            }
+            return cached.statements();
         }
         List<SharedStatement> statements = parseText(sql, reserveTokens);
         boolean mayHoldPassword =
@@ -68,13 +68,22 @@ public final class StatementCache {
         if (mayHoldPassword) {
             return statements;
         }
-        boolean isCommented = statements.size() == 1 && statements.getFirst().getSyntax().hasOuterComment();
-        if ((sql.contains("$1") && !isCommented && statements.stream().allMatch(statement -> statement.getSyntax().findListedRows() == null)) || recordText(key)) {
+        boolean isCommented =
+                statements.size() == 1 && statements.getFirst().getSyntax().hasOuterComment();
+        if ((sql.contains("$1")
+                        && !isCommented
+                        && statements.stream()
+                                .allMatch(statement -> statement.getSyntax().findListedRows() == null))
+                || recordText(key)) {
             return addStatements(key, statements);
         }
         // Tracing libraries add a comment that differs in each call.
         if (isCommented && statements.getFirst().getSyntax().findListedRows() == null) {
-            statements.getFirst().sharePlansOf(parseStatements(databaseId, statements.getFirst().getText(), null).getFirst());
+            statements
+                    .getFirst()
+                    .sharePlansOf(
+                            parseStatements(databaseId, statements.getFirst().getText(), null)
+                                    .getFirst());
         }
         return statements;
     }
@@ -87,11 +96,14 @@ public final class StatementCache {
             return cached.statements().getFirst();
         }
         SharedStatement template = new SharedStatement(Parser.parseInsertTemplate(key.sql()), executor);
-        return rows.getParameterCount() > 0 || recordText(key) ? addStatements(key, List.of(template)).getFirst() : template;
+        return rows.getParameterCount() > 0 || recordText(key)
+                ? addStatements(key, List.of(template)).getFirst()
+                : template;
     }
 
     /** Returns the statement with the text of {@code literals}, or null unless another statement has had that form recently. */
-    @Nullable SharedStatement findRecurringForm(String databaseId, ExtractedLiterals literals) {
+    @Nullable
+    SharedStatement findRecurringForm(String databaseId, ExtractedLiterals literals) {
         Key key = new Key(databaseId, literals.sql(), false);
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
@@ -106,7 +118,11 @@ public final class StatementCache {
 
     private Entry createEntry(Key key, List<SharedStatement> statements) {
         LongConsumer sizeListener = addedBytes -> entries.asMap()
-                .computeIfPresent(key, (_, entry) -> entry.statements().equals(statements) ? new Entry(statements, entry.tokenCount(), entry.sizeBytes() + addedBytes) : entry);
+                .computeIfPresent(
+                        key,
+                        (_, entry) -> entry.statements().equals(statements)
+                                ? new Entry(statements, entry.tokenCount(), entry.sizeBytes() + addedBytes)
+                                : entry);
         long sizeBytes = BYTES_PER_ENTRY + (long) Character.BYTES * key.sql().length();
         for (SharedStatement statement : statements) {
             statement.startCaching(sizeListener);

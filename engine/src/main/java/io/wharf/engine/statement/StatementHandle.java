@@ -1,25 +1,24 @@
 package io.wharf.engine.statement;
 
-import java.util.ArrayList;
-import io.wharf.data.format.TextFormat;
-import io.wharf.sql.binder.BoundStatement;
-import io.wharf.sql.parser.ExtractedLiterals;
-import io.wharf.data.ColumnDefinition;
-import io.wharf.data.format.EncodedValues;
-import io.wharf.sql.ast.ListedRows;
-import io.wharf.sql.binder.ListedValues;
-import io.wharf.sql.binder.TypedRows;
-import io.wharf.sql.parser.ParsedStatement;
-import java.util.function.Consumer;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.format.EncodedValues;
+import io.wharf.data.format.TextFormat;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ListedValues;
 import io.wharf.sql.binder.SchemaHistory;
+import io.wharf.sql.binder.TypedRows;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.parser.ExtractedLiterals;
+import io.wharf.sql.parser.ParsedStatement;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -29,12 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class StatementHandle implements SqlSession.PreparedStatement {
     private static final int MAX_DISPLAY_LENGTH = 1024;
 
-/** An INSERT that runs as its template. {@code literalValues} is present if it has no parameters. */
-    private record ListedInsert(String displayText, TypedRows rows, @Nullable ListedValues literalValues) {}
+    /** An INSERT that runs as its template. {@code literalValues} is present if it has no parameters. */
+    private record ListedInsert(
+            String displayText, TypedRows rows, @Nullable ListedValues literalValues) {}
 
     private final SharedStatement statement;
     private final List<SqlType> parameterTypes;
- /** The literals that the first plan has as parameters. A later plan is bound from the statement's own text, and ignores them. */
+    /** The literals that the first plan has as parameters. A later plan is bound from the statement's own text, and ignores them. */
     private final List<@Nullable Object> extractedValues;
 
     private @Nullable ListedInsert listedInsert;
@@ -51,29 +51,45 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         this(statement, environment, statement.getPlan(environment, declaredTypes, history, null), List.of());
     }
 
-    private StatementHandle(SharedStatement statement, BindEnvironment environment, BoundPlan plan, List<@Nullable Object> extractedValues) {
+    private StatementHandle(
+            SharedStatement statement,
+            BindEnvironment environment,
+            BoundPlan plan,
+            List<@Nullable Object> extractedValues) {
         this.statement = statement;
         this.literalTimeZone = environment.literalTimeZone();
         this.plan = plan;
         this.extractedValues = extractedValues;
-        this.parameterTypes = extractedValues.isEmpty() ? plan.getBoundStatement().parameterTypes() : List.of();
+        this.parameterTypes =
+                extractedValues.isEmpty() ? plan.getBoundStatement().parameterTypes() : List.of();
         this.resultColumns = plan.getQueries().getResultColumns();
     }
 
     /** Binds {@code statement}, which is not a utility statement. If it differs from others in {@code cache} only in its values, it shares their plan. */
     public static StatementHandle prepareStatement(
-            SharedStatement statement, StatementCache cache, String databaseId, BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
+            SharedStatement statement,
+            StatementCache cache,
+            String databaseId,
+            BindEnvironment environment,
+            List<SqlType> declaredTypes,
+            SchemaHistory history) {
         StatementHandle handle = null;
         try {
             ListedRows rows = statement.getSyntax().findListedRows();
             if (rows != null) {
-                handle = new StatementHandle(cache.parseInsertTemplate(databaseId, statement, rows), environment, List.of(), history)
+                handle = new StatementHandle(
+                                cache.parseInsertTemplate(databaseId, statement, rows), environment, List.of(), history)
                         .tryAddRows(statement, environment, declaredTypes);
-            } else if (declaredTypes.isEmpty()
-                    && !statement.isCached()
-                    && ExtractedLiterals.tryExtract(statement.getSyntax()) instanceof ExtractedLiterals literals
-                    && cache.findRecurringForm(databaseId, literals) instanceof SharedStatement form) {
-                handle = tryBindLiterals(statement, form.getPlan(environment, literals.types(), history, null), literals, environment);
+            } else if (declaredTypes.isEmpty() && !statement.isCached()) {
+                ExtractedLiterals literals = ExtractedLiterals.tryExtract(statement.getSyntax());
+                SharedStatement form = literals == null ? null : cache.findRecurringForm(databaseId, literals);
+                if (literals != null && form != null) {
+                    handle = tryBindLiterals(
+                            statement,
+                            form.getPlan(environment, literals.types(), history, null),
+                            literals,
+                            environment);
+                }
             }
         } catch (WharfException e) {
             // The statement's own plan gives any other error, with its position.
@@ -85,9 +101,11 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     }
 
     /** Makes this handle of a template stand for {@code insert}, and returns it. Returns null if the types of the rows do not fit. */
-    private @Nullable StatementHandle tryAddRows(SharedStatement insert, BindEnvironment environment, List<SqlType> declaredTypes) {
+    private @Nullable StatementHandle tryAddRows(
+            SharedStatement insert, BindEnvironment environment, List<SqlType> declaredTypes) {
         List<ColumnDefinition> columns = plan.getBoundStatement().listedColumns();
-        TypedRows rows = TypedRows.inferTypes(insert.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
+        TypedRows rows =
+                TypedRows.inferTypes(insert.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
         if (rows == null) {
             return null;
         }
@@ -109,7 +127,8 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         }
         List<@Nullable Object> values = new ArrayList<>();
         for (String text : literals.texts()) {
-            values.add(TextFormat.parseValue(text, bound.parameterTypes().get(values.size()), environment.literalTimeZone()));
+            values.add(TextFormat.parseValue(
+                    text, bound.parameterTypes().get(values.size()), environment.literalTimeZone()));
         }
         plan.getQueries().checkParameterCasts(values, environment.timeZone());
         return new StatementHandle(statement, environment, plan, values);
@@ -118,12 +137,15 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     /** Returns the parameters of the plan, given those of the client. */
     public List<@Nullable Object> convertParameters(List<@Nullable Object> parameters) {
         if (!extractedValues.isEmpty()) {
- return extractedValues;
- }
- if (listedInsert == null || ListedValues.findAmong(parameters) != null) {
+            return extractedValues;
+        }
+        if (listedInsert == null || ListedValues.findAmong(parameters) != null) {
             return parameters;
         }
-        return List.of(listedInsert.literalValues != null ? listedInsert.literalValues : new ListedValues(listedInsert.rows, parameters));
+        return List.of(
+                listedInsert.literalValues != null
+                        ? listedInsert.literalValues
+                        : new ListedValues(listedInsert.rows, parameters));
     }
 
     /** The executions of a single row stay boxed, because a batch decodes them together. */
@@ -152,7 +174,9 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         if (listedInsert == null) {
             return 0;
         }
-        return listedInsert.literalValues != null ? listedInsert.literalValues.getSizeBytes() : listedInsert.rows.getSizeBytes();
+        return listedInsert.literalValues != null
+                ? listedInsert.literalValues.getSizeBytes()
+                : listedInsert.rows.getSizeBytes();
     }
 
     /** Returns the start of the text that the client sent. */
@@ -162,7 +186,9 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     private static String truncateText(SharedStatement statement) {
         ParsedStatement syntax = statement.getSyntax();
-        return syntax.source().substring(syntax.startOffset(), Math.min(syntax.endOffset(), syntax.startOffset() + MAX_DISPLAY_LENGTH));
+        return syntax.source()
+                .substring(
+                        syntax.startOffset(), Math.min(syntax.endOffset(), syntax.startOffset() + MAX_DISPLAY_LENGTH));
     }
 
     public boolean createsTableUntilCommit() {
@@ -179,7 +205,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     @Override
     public List<SqlType> getParameterTypes() {
- return listedInsert == null ? parameterTypes : listedInsert.rows.getParameterTypes();
+        return listedInsert == null ? parameterTypes : listedInsert.rows.getParameterTypes();
     }
 
     @Override

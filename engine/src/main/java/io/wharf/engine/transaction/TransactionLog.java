@@ -51,7 +51,8 @@ final class TransactionLog {
 
     private final MemoryAccount account;
     /** The plans and syntax trees that are counted, each once. */
-private final Set<Object> accountedObjects = new HashSet<>(0);
+    private final Set<Object> accountedObjects = new HashSet<>(0);
+
     private long accountedBytes;
 
     /** What the node's heap had no room for, if that has disabled the log. */
@@ -144,7 +145,10 @@ private final Set<Object> accountedObjects = new HashSet<>(0);
         long sizeBytes = BYTES_PER_EXECUTION
                 + extraBytes
                 + ValueSizes.estimateSizeBytes(scope.getParameters())
-                + (accountedObjects.add(plan) ? plan.estimateSizeBytes() : 0) + (accountedObjects.add(scope.getSharedStatement()) ? scope.getSharedStatement().estimateSyntaxBytes() : 0);
+                + (accountedObjects.add(plan) ? plan.estimateSizeBytes() : 0)
+                + (accountedObjects.add(scope.getSharedStatement())
+                        ? scope.getSharedStatement().estimateSyntaxBytes()
+                        : 0);
         long limitBytes =
                 accountedBytes > MAX_SMALL_LOG_BYTES ? account.getLimitBytes() / 4 * 3 : account.getLimitBytes();
         if (account.tryAcquireBytes(sizeBytes, limitBytes)) {

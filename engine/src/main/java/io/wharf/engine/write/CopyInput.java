@@ -1,14 +1,14 @@
 package io.wharf.engine.write;
 
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
-import io.wharf.sql.command.Command;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.admission.WriteReservation;
+import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import java.time.Duration;
 import java.util.ArrayList;

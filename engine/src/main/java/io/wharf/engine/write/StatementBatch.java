@@ -1,10 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.engine.statement.BoundPlan;
-import io.wharf.executor.ExecutionContext;
-import io.wharf.sql.binder.BoundStatement;
-import io.wharf.sql.binder.ListedValues;
-import java.time.ZoneId;
 import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -13,14 +8,19 @@ import io.wharf.data.ValueSizes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.statement.BoundPlan;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.point.PointWrite;
 import io.wharf.executor.point.SourceRows;
+import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ListedValues;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,7 +57,9 @@ public final class StatementBatch {
             return statement.listedColumns().isEmpty()
                     ? RowBatch.of(statement.parameterTypes(), parameterRows)
                     : ListedValues.decodeAllRows(
-                            Lists.transform(parameterRows, parameters -> Objects.requireNonNull(ListedValues.findAmong(parameters))),
+                            Lists.transform(
+                                    parameterRows,
+                                    parameters -> Objects.requireNonNull(ListedValues.findAmong(parameters))),
                             statement.listedColumns(),
                             timeZone);
         }
@@ -184,7 +186,7 @@ public final class StatementBatch {
     private void readSources(DatabaseSnapshot snapshot) {
         for (Variant variant : variants) {
             BoundPlan plan = variant.scope.bindPlan(snapshot.getCatalog());
- PointWrite write = plan.getQueries()
+            PointWrite write = plan.getQueries()
                     .findPointWrite()
                     .filter(PointWrite::isBatchable)
                     .orElseThrow(() -> new WharfException(
@@ -194,10 +196,11 @@ public final class StatementBatch {
                 rounds.clear();
                 ExecutionContext context = variant.scope.createContext(snapshot, Map.of());
                 variant.sourceRows = write.readBatchSource(
-                        variant.readParameters(plan.getBoundStatement(), context.session().getTimeZone()),
+                        variant.readParameters(
+                                plan.getBoundStatement(), context.session().getTimeZone()),
                         variant.executionIndexes.toIntArray(),
                         context);
-}
+            }
         }
         if (rounds.isEmpty()) {
             assignRounds();

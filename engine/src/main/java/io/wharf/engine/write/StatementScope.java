@@ -1,11 +1,11 @@
 package io.wharf.engine.write;
 
-import io.wharf.engine.statement.SharedStatement;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.statement.SharedStatement;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.command.Command;
 import io.wharf.table.DatabaseSnapshot;

@@ -443,7 +443,7 @@ public final class WriteStatement {
             return;
         }
         CopyInput.requireSameColumns(copyInput.getColumns(), (Command.CopyFrom) command);
-copyInput.forEachChunk(
+        copyInput.forEachChunk(
                 batches -> applier.applyChanges(
                         query.execute(scope.createContext(snapshot, Map.of(Command.CopyFrom.INPUT_NAME, batches)))),
                 applier::releaseBulkPermit);

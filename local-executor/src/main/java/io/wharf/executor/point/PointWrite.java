@@ -29,7 +29,7 @@ public final class PointWrite {
     private final boolean batchable;
     private final Supplier<Boolean> volatileSource;
     private final Supplier<Boolean> volatileChanges;
-    
+
     private final Supplier<PointProgram> singleProgram;
     private final Supplier<PointProgram> batchProgram;
 
@@ -40,13 +40,17 @@ public final class PointWrite {
             List<SqlType> parameterTypes,
             QueryExecutor executor) {
         this.bound = bound;
-        
-        this.batchable = (plan.hasSingleRow() || plan.hasListedRows()) && (plan.lookup() == null || write.replacesKeys());
+
+        this.batchable =
+                (plan.hasSingleRow() || plan.hasListedRows()) && (plan.lookup() == null || write.replacesKeys());
         this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
         this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
         this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), executor));
-        this.batchProgram = Suppliers.memoize(
-                () -> new PointProgram(plan.hasListedRows() ? plan.numberListedRows() : plan.readParametersFrom(PARAMETERS_NAME, parameterTypes), executor));
+        this.batchProgram = Suppliers.memoize(() -> new PointProgram(
+                plan.hasListedRows()
+                        ? plan.numberListedRows()
+                        : plan.readParametersFrom(PARAMETERS_NAME, parameterTypes),
+                executor));
     }
 
     /** Returns empty if {@code write} is no point write. */
@@ -87,10 +91,8 @@ public final class PointWrite {
     }
 
     /** Evaluates the rows of the executions with {@code executionIndexes}, which become their row numbers. {@code parameterRows} has the parameters or the listed row of each. */
-    public SourceRows readBatchSource(
-            RowBatch parameterRows, int[] executionIndexes, ExecutionContext context) {
-        List<ColumnVector> columns =
-                new ArrayList<>(parameterRows.columns());
+    public SourceRows readBatchSource(RowBatch parameterRows, int[] executionIndexes, ExecutionContext context) {
+        List<ColumnVector> columns = new ArrayList<>(parameterRows.columns());
         columns.add(createRowNumbers(IntStream.of(executionIndexes)));
         RowBatch parameters = new RowBatch(columns, parameterRows.rowCount());
         Stream<RowBatch> inputs = hasVolatileSource()

@@ -54,7 +54,9 @@ record PointWritePlan(Plan source, Plan rowPlan, @Nullable Lookup lookup) {
     /** Returns the plan of many executions of an insert template. Its listed rows end with the number of each. */
     PointWritePlan numberListedRows() {
         Plan.InputRelation input = (Plan.InputRelation) RowProgram.findInput(source);
-        Plan rows = new Plan.InputRelation(input.name(), Stream.concat(input.outputs().stream(), Stream.of(ROW_NUMBER)).toList());
+        Plan rows = new Plan.InputRelation(
+                input.name(),
+                Stream.concat(input.outputs().stream(), Stream.of(ROW_NUMBER)).toList());
         return new PointWritePlan(
                 passThrough(RowProgram.replaceInput(source, rows), List.of(ROW_NUMBER)),
                 appendRowNumber(passThrough(rowPlan, List.of(ROW_NUMBER))),

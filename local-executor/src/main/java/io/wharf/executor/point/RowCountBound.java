@@ -1,13 +1,13 @@
 package io.wharf.executor.point;
 
-import java.util.Objects;
-import io.wharf.sql.binder.ListedValues;
 import com.google.common.math.LongMath;
+import io.wharf.sql.binder.ListedValues;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
@@ -33,8 +33,10 @@ interface RowCountBound {
         }
         return switch (plan) {
             case Plan.Values values -> _ -> values.rows().size();
-            case Plan.InputRelation input when input.hasListedRows() ->
-                parameters -> Objects.requireNonNull(ListedValues.findAmong(parameters)).getRowCount();
+            case Plan.InputRelation input
+            when input.hasListedRows() ->
+                parameters -> Objects.requireNonNull(ListedValues.findAmong(parameters))
+                        .getRowCount();
             case Plan.TableFunction function
             when function.name().equals("unnest") ->
                 combineBounds(function.arguments(), RowCountBound::findLengthBound, Math::max);

@@ -50,7 +50,7 @@ public final class OrderedJoins {
                 node -> node instanceof Plan.Sort
                         || node instanceof Plan.Window
                         || node instanceof Plan.TableFunction
- || (node instanceof Plan.InputRelation input && input.hasListedRows())
+                        || (node instanceof Plan.InputRelation input && input.hasListedRows())
                         || (node instanceof Plan.Values values && values.rows().size() > 1));
     }
 

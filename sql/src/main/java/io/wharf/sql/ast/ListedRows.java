@@ -1,10 +1,10 @@
 package io.wharf.sql.ast;
 
-import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ForwardingList;
 import io.wharf.data.SqlType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,14 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
     }
 
     /** The rows span {@code source} from {@code startOffset} up to {@code endOffset}, and have about {@code tokenCount} tokens. {@code characters} has the ASCII characters of {@code source} at their offsets. */
- @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
- public record Text(String source, byte[] characters, int startOffset, int endOffset, long tokenCount, int maxParameterNumber) {}
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+    public record Text(
+            String source,
+            byte[] characters,
+            int startOffset,
+            int endOffset,
+            long tokenCount,
+            int maxParameterNumber) {}
 
     private static final int OFFSET_BITS = 27;
     private static final int CAST_BITS = 6;
@@ -46,7 +52,7 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
     private final LongArrayList spans;
     private final List<SqlType> castTypes;
     private final List<@Nullable String> columnExpressions;
- private final BitSet defaultColumns;
+    private final BitSet defaultColumns;
     private final Supplier<List<List<ExpressionSyntax>>> syntaxRows;
 
     /**
@@ -61,13 +67,13 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
             LongArrayList spans,
             List<SqlType> castTypes,
             List<@Nullable String> columnExpressions,
- BitSet defaultColumns,
- Supplier<List<List<ExpressionSyntax>>> parser) {
+            BitSet defaultColumns,
+            Supplier<List<List<ExpressionSyntax>>> parser) {
         this.text = text;
         this.spans = spans;
         this.castTypes = castTypes;
         this.columnExpressions = columnExpressions;
- this.defaultColumns = defaultColumns;
+        this.defaultColumns = defaultColumns;
         this.syntaxRows = Suppliers.memoize(parser::get);
     }
 
@@ -79,7 +85,8 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
      */
     @SuppressWarnings("EnumOrdinal") // Never stored.
     public static long encodeSpan(Kind kind, int castNumber, int startOffset, int endOffset) {
-        return (((long) kind.ordinal() << CAST_BITS | castNumber) << OFFSET_BITS | startOffset) << OFFSET_BITS | endOffset;
+        return (((long) kind.ordinal() << CAST_BITS | castNumber) << OFFSET_BITS | startOffset) << OFFSET_BITS
+                | endOffset;
     }
 
     @Override
@@ -111,10 +118,10 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
     }
 
     public int getParameterCount() {
- return text.maxParameterNumber();
- }
+        return text.maxParameterNumber();
+    }
 
- public List<SqlType> getCastTypes() {
+    public List<SqlType> getCastTypes() {
         return castTypes;
     }
 

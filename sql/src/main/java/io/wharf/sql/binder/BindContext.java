@@ -1,9 +1,9 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.ColumnDefinition;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;

@@ -42,7 +42,7 @@ public final class Binder {
                 context.getPastTables().listTables(),
                 Set.copyOf(context.getCascadedRelationIds()),
                 List.copyOf(context.getDefinitionPlans()),
- List.copyOf(context.getListedColumns()));
+                List.copyOf(context.getListedColumns()));
     }
 
     /** Returns the tables whose indexes {@code command} names. */

@@ -1,7 +1,7 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.ColumnDefinition;
 import com.google.common.collect.ImmutableSetMultimap;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.command.Command;
@@ -39,4 +39,4 @@ public record BoundStatement(
         List<PastTable> pastTables,
         Set<Long> cascadedRelationIds,
         List<Plan> definitionPlans,
- List<ColumnDefinition> listedColumns) {}
+        List<ColumnDefinition> listedColumns) {}

@@ -5,10 +5,8 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
-
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.WriteBinder.Operation;
@@ -16,7 +14,6 @@ import io.wharf.sql.binder.WriteTarget.RowChange;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.command.WriteKeys;
 import io.wharf.sql.plan.ComparisonOperator;
-import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -32,7 +29,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on its primary key. */
 final class InsertBinder {
@@ -62,7 +58,10 @@ final class InsertBinder {
 
     /** Binds the {@code insert} of a {@link io.wharf.sql.ast.StatementSyntax.InsertTemplate}. */
     Operation bindTemplate(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
-        List<ExpressionSyntax> row = ((QuerySyntax.ValuesList) Objects.requireNonNull(insert.source()).body()).rows().getFirst();
+        List<ExpressionSyntax> row = ((QuerySyntax.ValuesList)
+                        Objects.requireNonNull(insert.source()).body())
+                .rows()
+                .getFirst();
         List<Integer> indexes = target.resolveInsertColumns(insert.columnNames(), row.size());
         ExpressionBinder binder = new ExpressionBinder(context, outer, Clause.of("VALUES"));
         List<Symbol> symbols = new ArrayList<>();
@@ -71,26 +70,30 @@ final class InsertBinder {
             boolean mixesDefaults = row.get(position) instanceof ExpressionSyntax.FunctionCall call
                     && call.arguments().stream().anyMatch(ExpressionSyntax.Default.class::isInstance);
             if (!mixesDefaults && !(row.get(position) instanceof ExpressionSyntax.ParameterReference)) {
-                return target.bindValues(List.of(index), List.of(row.get(position)), insert.overridesIdentity(), binder).getFirst();
+                return target.bindValues(List.of(index), List.of(row.get(position)), insert.overridesIdentity(), binder)
+                        .getFirst();
             }
             if (!insert.overridesIdentity()) {
                 target.checkAssignable(index);
             }
             context.getListedColumns().add(table.columns().get(index));
-            symbols.addAll(context.createSymbols(List.of(table.columns().get(index).type())));
+            symbols.addAll(
+                    context.createSymbols(List.of(table.columns().get(index).type())));
             Expression value = new Expression.Column(symbols.getLast());
             if (!mixesDefaults) {
                 return value;
             }
             symbols.addAll(context.createSymbols(List.of(SqlType.BOOLEAN)));
             return WriteTarget.selectValue(
-                    List.of(new Expression.When(new Expression.Column(symbols.getLast()), target.bindDefault(index))), value);
+                    List.of(new Expression.When(new Expression.Column(symbols.getLast()), target.bindDefault(index))),
+                    value);
         });
         Plan input = new Plan.InputRelation(Plan.InputRelation.LISTED_ROWS_NAME, List.copyOf(symbols));
         return bindOperation(insert, new BoundQuery(input, List.of(), outputs), returning);
     }
 
-    private Operation bindOperation(WriteSyntax.Insert insert, BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
+    private Operation bindOperation(
+            WriteSyntax.Insert insert, BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
         WriteSyntax.OnConflict onConflict = insert.onConflict();
         if (onConflict != null) {
             checkConflictTarget(onConflict);
@@ -108,7 +111,7 @@ final class InsertBinder {
         }
         if (source.isBare() && source.body() instanceof QuerySyntax.ValuesList values) {
             return bindValues(insert, values.rows());
-}
+        }
         return assignRows(insert, QueryBinder.bindQuery(context, source, outer));
     }
 

@@ -1,8 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.ast.ListedRows;
-import java.util.BitSet;
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.CastContext;
 import io.wharf.data.Casts;
 import io.wharf.data.ColumnDefinition;
@@ -10,9 +7,12 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.ValueConverter;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.sql.ast.ListedRows;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +26,13 @@ final class ListedColumnBuilder {
     private final List<ValueConverter> converters = new ArrayList<>(1);
 
     /** The rows that have DEFAULT, or null if the column has no flags for them. */
- private final @Nullable BitSet defaultRows;
+    private final @Nullable BitSet defaultRows;
 
- private @Nullable ValueConverter literalConverter;
- private int literalForm;
+    private @Nullable ValueConverter literalConverter;
+    private int literalForm;
 
- ListedColumnBuilder(ColumnDefinition column, boolean mixesDefaults, int rowCount, ZoneId castTimeZone) {
- this.defaultRows = mixesDefaults ? new BitSet() : null;
+    ListedColumnBuilder(ColumnDefinition column, boolean mixesDefaults, int rowCount, ZoneId castTimeZone) {
+        this.defaultRows = mixesDefaults ? new BitSet() : null;
         this.column = column;
         this.baseType = column.type().removeModifiers();
         this.builder = new VectorBuilder(column.type(), rowCount);

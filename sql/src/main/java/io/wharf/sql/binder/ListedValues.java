@@ -45,9 +45,11 @@ public final class ListedValues implements ValueSizes.Sized {
     }
 
     /** Like {@link #decodeRows}, for several {@code executions} of one template. */
-    public static RowBatch decodeAllRows(List<ListedValues> executions, List<ColumnDefinition> columns, ZoneId timeZone) {
+    public static RowBatch decodeAllRows(
+            List<ListedValues> executions, List<ColumnDefinition> columns, ZoneId timeZone) {
         int rowCount = executions.stream().mapToInt(ListedValues::getRowCount).sum();
-        @Nullable ListedColumnBuilder[] builders = executions.getFirst().rows.createBuilders(columns, rowCount, timeZone);
+        @Nullable
+        ListedColumnBuilder[] builders = executions.getFirst().rows.createBuilders(columns, rowCount, timeZone);
         executions.forEach(execution -> execution.rows.appendRows(builders, execution.appendParameter));
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (ListedColumnBuilder builder : builders) {

@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.Objects;
-import io.wharf.sql.parser.ParsedStatement;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -10,6 +8,7 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.format.ValueConverter;
 import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.ListedRows.Kind;
+import io.wharf.sql.parser.ParsedStatement;
 import io.wharf.sql.parser.Parser;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -17,21 +16,21 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@link ListedRows} with the types of their parameters, as one prepared statement has them. Immutable. */
 public final class TypedRows {
-    
 
     private final ListedRows rows;
- private final int textLength;
+    private final int textLength;
     private final SqlType[] parameterTypes;
     private final ZoneId literalTimeZone;
 
     private TypedRows(ListedRows rows, int textLength, SqlType[] parameterTypes, ZoneId literalTimeZone) {
         this.rows = rows;
- this.textLength = textLength;
+        this.textLength = textLength;
         this.parameterTypes = parameterTypes;
         this.literalTimeZone = literalTimeZone;
     }
@@ -41,8 +40,11 @@ public final class TypedRows {
      * types do not fit. Binding the syntax of the rows then gives the error.
      */
     public static @Nullable TypedRows inferTypes(
-            ParsedStatement insert, List<ColumnDefinition> columns, List<SqlType> declaredTypes, ZoneId literalTimeZone) {
- ListedRows rows = Objects.requireNonNull(insert.findListedRows());
+            ParsedStatement insert,
+            List<ColumnDefinition> columns,
+            List<SqlType> declaredTypes,
+            ZoneId literalTimeZone) {
+        ListedRows rows = Objects.requireNonNull(insert.findListedRows());
         // The binder refuses some uses of a value that has lost its padding.
         if (rows.getCastTypes().stream().anyMatch(TextForms::isUnboundedChar)) {
             return null;
@@ -94,8 +96,7 @@ public final class TypedRows {
 
     /** Returns the heap of the text, its spans and the types. */
     public long getSizeBytes() {
-        return (Character.BYTES + 1L) * textLength
-                + (long) Long.BYTES * (rows.getValueCount() + parameterTypes.length);
+        return (Character.BYTES + 1L) * textLength + (long) Long.BYTES * (rows.getValueCount() + parameterTypes.length);
     }
 
     /** Returns a builder for each column of the rows that holds data, and null for the others. */
@@ -105,7 +106,8 @@ public final class TypedRows {
         Iterator<ColumnDefinition> remainingColumns = columns.iterator();
         for (int index = 0; index < builders.length; index++) {
             if (rows.findColumnExpression(index) == null) {
-                builders[index] = new ListedColumnBuilder(remainingColumns.next(), rows.mixesDefaults(index), rowCount, castTimeZone);
+                builders[index] = new ListedColumnBuilder(
+                        remainingColumns.next(), rows.mixesDefaults(index), rowCount, castTimeZone);
             }
         }
         return builders;
@@ -118,7 +120,8 @@ public final class TypedRows {
             for (ListedColumnBuilder builder : builders) {
                 if (builder != null && rows.getKind(valueIndex) == Kind.PARAMETER) {
                     int index = rows.getParameterIndex(valueIndex);
-                    appendParameter.accept(builder.getConverter(parameterTypes[index], rows.findCastType(valueIndex)), index);
+                    appendParameter.accept(
+                            builder.getConverter(parameterTypes[index], rows.findCastType(valueIndex)), index);
                 } else if (builder != null) {
                     appendLiteral(valueIndex, builder);
                 }
@@ -136,10 +139,15 @@ public final class TypedRows {
         } else if (kind == Kind.DEFAULT) {
             builder.appendDefault();
         } else if (kind == Kind.ESCAPED_STRING) {
-            byte[] bytes = Parser.parseStringAt(rows.getText().source(), startOffset).getBytes(StandardCharsets.UTF_8);
+            byte[] bytes =
+                    Parser.parseStringAt(rows.getText().source(), startOffset).getBytes(StandardCharsets.UTF_8);
             converter.appendText(bytes, 0, bytes.length, literalTimeZone);
         } else {
-            converter.appendText(rows.getText().characters(), startOffset, rows.getEndOffset(valueIndex) - startOffset, literalTimeZone);
+            converter.appendText(
+                    rows.getText().characters(),
+                    startOffset,
+                    rows.getEndOffset(valueIndex) - startOffset,
+                    literalTimeZone);
         }
     }
 }

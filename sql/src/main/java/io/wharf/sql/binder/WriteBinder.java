@@ -62,8 +62,10 @@ final class WriteBinder {
     /** Binds the {@code syntax} of an insert template, which has no WITH clause. */
     static Write bindInsertTemplate(BindContext context, WriteSyntax syntax) {
         context.recordAbsentRows();
-        TableDefinition table = context.getRelations().resolveWrittenTable(syntax.target().name());
-        Operation operation = new InsertBinder(context, new WriteTarget(context, table, syntax.target().alias()), Scope.EMPTY)
+        TableDefinition table =
+                context.getRelations().resolveWrittenTable(syntax.target().name());
+        Operation operation = new InsertBinder(
+                        context, new WriteTarget(context, table, syntax.target().alias()), Scope.EMPTY)
                 .bindTemplate((WriteSyntax.Insert) syntax.operation(), syntax.returning());
         return createWrite(context, table, operation, plan -> plan);
     }

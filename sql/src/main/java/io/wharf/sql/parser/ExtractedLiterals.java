@@ -28,7 +28,8 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
     public static @Nullable ExtractedLiterals tryExtract(ParsedStatement statement) {
         boolean isEligible = statement.syntax() instanceof QuerySyntax
                 || (statement.syntax() instanceof WriteSyntax write
-                        && (write.operation() instanceof WriteSyntax.Update || write.operation() instanceof WriteSyntax.Delete));
+                        && (write.operation() instanceof WriteSyntax.Update
+                                || write.operation() instanceof WriteSyntax.Delete));
         if (!isEligible || statement.endOffset() - statement.startOffset() > MAX_TEXT_LENGTH) {
             return null;
         }
@@ -42,16 +43,24 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
         List<String> texts = new ArrayList<>();
         int copiedOffset = statement.startOffset();
         for (Token literal : literals) {
-            types.add(switch (literal.kind()) {
-                case INTEGER -> literal.number() <= Integer.MAX_VALUE ? SqlType.INTEGER : SqlType.BIGINT;
-                case DECIMAL -> SqlType.NUMERIC;
-                default -> SqlType.UNKNOWN;
-            });
+            types.add(
+                    switch (literal.kind()) {
+                        case INTEGER -> literal.number() <= Integer.MAX_VALUE ? SqlType.INTEGER : SqlType.BIGINT;
+                        case DECIMAL -> SqlType.NUMERIC;
+                        default -> SqlType.UNKNOWN;
+                    });
             texts.add(literal.kind() == TokenKind.INTEGER ? Long.toString(literal.number()) : literal.text());
-            sql.append(statement.source(), copiedOffset, literal.offset()).append(" $").append(types.size()).append(' ');
+            sql.append(statement.source(), copiedOffset, literal.offset())
+                    .append(" $")
+                    .append(types.size())
+                    .append(' ');
             copiedOffset = literal.endOffset();
         }
-        return new ExtractedLiterals(sql.append(statement.source(), copiedOffset, statement.endOffset()).toString(), types, texts);
+        return new ExtractedLiterals(
+                sql.append(statement.source(), copiedOffset, statement.endOffset())
+                        .toString(),
+                types,
+                texts);
     }
 
     private static List<Token> findLiterals(List<Token> tokens) {
@@ -86,7 +95,9 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
         Token operator = tokens.get(index);
         if (operator.matchesAny(OPERATORS)) {
             int endIndex = addLiteral(tokens, index + 1, literals);
-            if (endIndex > 0 && operator.matches("between") && tokens.get(endIndex).matches("and")) {
+            if (endIndex > 0
+                    && operator.matches("between")
+                    && tokens.get(endIndex).matches("and")) {
                 var _ = addLiteral(tokens, endIndex + 1, literals);
             }
         } else if (operator.matches("in") && tokens.get(index + 1).matches("(")) {
@@ -100,7 +111,9 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
     /** Returns the index after the literal at {@code index} and its cast, or -1 unless they are a whole operand. */
     private static int addLiteral(List<Token> tokens, int index, List<Token> literals) {
         Token literal = tokens.get(index);
-        if (literal.kind() != TokenKind.STRING && literal.kind() != TokenKind.INTEGER && literal.kind() != TokenKind.DECIMAL) {
+        if (literal.kind() != TokenKind.STRING
+                && literal.kind() != TokenKind.INTEGER
+                && literal.kind() != TokenKind.DECIMAL) {
             return -1;
         }
         // The binder resolves the literal of a regclass or another alias of oid.

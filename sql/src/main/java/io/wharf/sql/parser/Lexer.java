@@ -1,8 +1,5 @@
 package io.wharf.sql.parser;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -12,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Splits SQL into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
@@ -23,9 +23,9 @@ final class Lexer {
     private static final int TOKENS_PER_STATEMENT = 30;
 
     /** Up to this size, {@link #countTokens} keeps the listed rows that it has scanned. */
- private static final int MAX_UNRESERVED_TOKEN_COUNT = 500_000;
+    private static final int MAX_UNRESERVED_TOKEN_COUNT = 500_000;
 
- private static final int MAX_NUMBER_LENGTH = 1000;
+    private static final int MAX_NUMBER_LENGTH = 1000;
     private static final int MAX_LONG_DIGITS = 18;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
@@ -41,7 +41,7 @@ final class Lexer {
     private boolean startsStatement = true;
     private boolean inInsert;
     private boolean expectsRows;
- private boolean followsDot;
+    private boolean followsDot;
 
     /** Reads {@code source} from {@code startOffset}. */
     Lexer(String source, int startOffset) {
@@ -55,7 +55,7 @@ final class Lexer {
     }
 
     ListedRows getListedRows(Token token) {
-        return listedRows.get((int) token.number());
+        return Objects.requireNonNull(listedRows.get((int) token.number()));
     }
 
     /** Returns the tokens that start before {@code endOffset}, followed by END. */
@@ -81,24 +81,26 @@ final class Lexer {
         try {
             for (Token token = readTokenOrRows(); token.kind() != TokenKind.END; token = readTokenOrRows()) {
                 tokenCount += switch (token.kind()) {
-                    case STRING -> 1 + countArraySeparators(token.text(), 0, token.text().length());
+                    case STRING ->
+                        1 + countArraySeparators(token.text(), 0, token.text().length());
                     case LISTED_ROWS -> getListedRows(token).getText().tokenCount();
-                    default -> token.matches(";") ? TOKENS_PER_STATEMENT : 1; };
- if (tokenCount > MAX_UNRESERVED_TOKEN_COUNT) {
- listedRows.clear();
- }
+                    default -> token.matches(";") ? TOKENS_PER_STATEMENT : 1;
+                };
+                if (tokenCount > MAX_UNRESERVED_TOKEN_COUNT) {
+                    listedRows.clear();
+                }
             }
         } catch (WharfException e) {
- // The parser stops at the same token, and reports an error in it.
- if (e.getSqlState() == SqlState.QUERY_CANCELED) {
- throw e;
- }
- }
- index = 0;
- startsStatement = true;
- expectsRows = false;
- notices.clear();
- return tokenCount;
+            // The parser stops at the same token, and reports an error in it.
+            if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+                throw e;
+            }
+        }
+        index = 0;
+        startsStatement = true;
+        expectsRows = false;
+        notices.clear();
+        return tokenCount;
     }
 
     /** Returns the number of commas in {@code text} between the offsets, or 0 if that is no array literal. */
@@ -122,7 +124,7 @@ final class Lexer {
         inInsert = startsStatement ? token.matches("insert") : inInsert;
         startsStatement = token.matches(";");
         expectsRows = inInsert && !followsDot && token.matches("values");
- followsDot = token.matches(".");
+        followsDot = token.matches(".");
         return token;
     }
 
@@ -135,7 +137,12 @@ final class Lexer {
         if (rows == null) {
             return null;
         }
-        Token token = new Token(TokenKind.LISTED_ROWS, "", index, rows.getText().startOffset(), rows.getText().endOffset());
+        Token token = new Token(
+                TokenKind.LISTED_ROWS,
+                "",
+                index,
+                rows.getText().startOffset(),
+                rows.getText().endOffset());
         index = token.endOffset();
         return token;
     }

@@ -1,8 +1,5 @@
 package io.wharf.sql.parser;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.BitSet;
 import com.google.common.base.Ascii;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -10,7 +7,10 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.ListedRows.Kind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class ListedRowScanner {
     private static final int MAX_PARAMETER_NUMBER = 65_535;
     private static final int MAX_TYPE_NAME_LENGTH = 64;
     private static final int TOKENS_PER_CAST = 3;
- private static final int NON_ASCII = 0x80;
+    private static final int NON_ASCII = 0x80;
 
     /** The elements of a shorter array literal are estimated, since most are JSON objects. A boxed element has a third of the size of a token. */
     private static final int MAX_UNCOUNTED_STRING_LENGTH = 128;
@@ -33,15 +33,15 @@ final class ListedRowScanner {
     private static final int CHARACTERS_PER_ELEMENT = 8;
 
     private final String source;
- private final byte[] characters;
+    private final byte[] characters;
     private final LongArrayList spans = new LongArrayList();
     private final List<String> castTexts = new ArrayList<>();
     private final List<SqlType> castTypes = new ArrayList<>();
     private final List<@Nullable String> columnExpressions = new ArrayList<>();
     private final BitSet defaultColumns = new BitSet();
- private int index;
+    private int index;
     private long tokenCount;
- private int maxParameterNumber;
+    private int maxParameterNumber;
 
     // The arguments of encodeSpan for the current value.
     private Kind kind = Kind.NULL;
@@ -50,8 +50,9 @@ final class ListedRowScanner {
     private int valueEndOffset;
 
     /** {@code characters} is the result of {@link #encodeCharacters}. */
- ListedRowScanner(String source, byte[] characters, int startOffset) { this.source = source;
- this.characters = characters;
+    ListedRowScanner(String source, byte[] characters, int startOffset) {
+        this.source = source;
+        this.characters = characters;
         this.index = startOffset;
     }
 
@@ -93,16 +94,20 @@ final class ListedRowScanner {
             return null;
         }
         spans.trim(spans.size() + spans.size() / 4);
-        ListedRows.Text text = new ListedRows.Text(source, characters, startOffset, rowEndOffset, tokenCount, maxParameterNumber);
+        ListedRows.Text text =
+                new ListedRows.Text(source, characters, startOffset, rowEndOffset, tokenCount, maxParameterNumber);
         return new ListedRows(
                 text,
                 spans,
-                castTypes, columnExpressions, defaultColumns,
+                castTypes,
+                columnExpressions,
+                defaultColumns,
                 () -> Parser.parseValuesRows(text.source(), text.startOffset(), text.endOffset()));
     }
 
     private boolean continuesAfterComment() {
-        return (peekCharacter() == '-' || peekCharacter() == '/') && new Lexer(source, index).tokenize(index + 1).getFirst().matches(",");
+        return (peekCharacter() == '-' || peekCharacter() == '/')
+                && new Lexer(source, index).tokenize(index + 1).getFirst().matches(",");
     }
 
     private boolean scanRow(boolean isFirstRow) {
@@ -123,9 +128,9 @@ final class ListedRowScanner {
             }
             spans.add(ListedRows.encodeSpan(kind, castNumber, valueOffset, valueEndOffset));
             if (kind == Kind.DEFAULT) {
- defaultColumns.set(columnIndex);
- }
- columnIndex++;
+                defaultColumns.set(columnIndex);
+            }
+            columnIndex++;
         } while (acceptCharacter(','));
         tokenCount += 2L * (columnIndex + 1);
         return columnIndex == columnExpressions.size() && acceptCharacter(')');
@@ -152,7 +157,12 @@ final class ListedRowScanner {
             return scanOperand() && kind != Kind.DEFAULT && scanCastSuffix() && acceptCharacter(')');
         }
         if ((first == 'c' || first == 'C') && acceptKeyword("cast")) {
-            return acceptCharacter('(') && scanOperand() && Lexer.isWhitespace(peekCharacter()) && acceptKeyword("as") && scanCastType() && acceptCharacter(')');
+            return acceptCharacter('(')
+                    && scanOperand()
+                    && Lexer.isWhitespace(peekCharacter())
+                    && acceptKeyword("as")
+                    && scanCastType()
+                    && acceptCharacter(')');
         }
         return scanOperand() && scanCastSuffix();
     }
@@ -216,11 +226,15 @@ final class ListedRowScanner {
         index++;
         int number = 0;
         int offset = index;
- for (int digit = characters[offset] - '0'; digit >= 0 && digit <= 9 && number <= MAX_PARAMETER_NUMBER && offset - valueOffset < MAX_BIGINT_DIGITS; digit = characters[++offset] - '0') { number = number * 10 + digit; }
- index = offset;
+        for (int digit = characters[offset] - '0';
+                digit >= 0 && digit <= 9 && number <= MAX_PARAMETER_NUMBER && offset - valueOffset < MAX_BIGINT_DIGITS;
+                digit = characters[++offset] - '0') {
+            number = number * 10 + digit;
+        }
+        index = offset;
         kind = Kind.PARAMETER;
         valueEndOffset = number - 1;
- maxParameterNumber = Math.max(maxParameterNumber, number);
+        maxParameterNumber = Math.max(maxParameterNumber, number);
         return number >= 1 && number <= MAX_PARAMETER_NUMBER;
     }
 
@@ -235,7 +249,9 @@ final class ListedRowScanner {
             while (isWordCharacter(peekCharacter())) {
                 index++;
             }
-            if (index == valueOffset + 1 && Ascii.toLowerCase(source.charAt(valueOffset)) == 'e' && peekCharacter() == '\'') {
+            if (index == valueOffset + 1
+                    && Ascii.toLowerCase(source.charAt(valueOffset)) == 'e'
+                    && peekCharacter() == '\'') {
                 return scanEscapeString();
             }
             if (index > valueOffset && source.startsWith("()", index)) {
@@ -289,7 +305,9 @@ final class ListedRowScanner {
 
     private static @Nullable ExpressionSyntax tryParseValue(String text) {
         try {
-            return Parser.parseValuesRows("(" + text + ")", 0, text.length() + 2).getFirst().getFirst();
+            return Parser.parseValuesRows("(" + text + ")", 0, text.length() + 2)
+                    .getFirst()
+                    .getFirst();
         } catch (WharfException _) {
             return null;
         }
@@ -302,7 +320,9 @@ final class ListedRowScanner {
         int digitsOffset = index;
         int digitBits = scanDigits();
         int digitCount = index - digitsOffset;
-        kind = digitCount <= MAX_INTEGER_DIGITS ? Kind.INTEGER : digitCount <= MAX_BIGINT_DIGITS ? Kind.BIGINT : Kind.DECIMAL;
+        kind = digitCount <= MAX_INTEGER_DIGITS
+                ? Kind.INTEGER
+                : digitCount <= MAX_BIGINT_DIGITS ? Kind.BIGINT : Kind.DECIMAL;
         if (peekCharacter() == '.') {
             index++;
             digitBits |= scanDigits();
@@ -329,7 +349,7 @@ final class ListedRowScanner {
         int digitBits = 0;
         int offset = index;
         for (int digit = characters[offset] - '0'; digit >= 0 && digit <= 9; digit = characters[++offset] - '0') {
- digitBits |= digit;
+            digitBits |= digit;
         }
         index = offset;
         return digitBits;
@@ -339,7 +359,8 @@ final class ListedRowScanner {
         var _ = skipWhitespace();
         int endOffset = index + keyword.length();
         for (int offset = index; offset < endOffset; offset++) {
-            if (offset == source.length() || Ascii.toLowerCase(source.charAt(offset)) != keyword.charAt(offset - index)) {
+            if (offset == source.length()
+                    || Ascii.toLowerCase(source.charAt(offset)) != keyword.charAt(offset - index)) {
                 return false;
             }
         }
@@ -355,7 +376,10 @@ final class ListedRowScanner {
     }
 
     private static boolean isWordCharacter(char character) {
-        return Ascii.isLowerCase(character) || Ascii.isUpperCase(character) || Lexer.isDigit(character) || character == '_';
+        return Ascii.isLowerCase(character)
+                || Ascii.isUpperCase(character)
+                || Lexer.isDigit(character)
+                || character == '_';
     }
 
     private boolean acceptCharacter(char expected) {

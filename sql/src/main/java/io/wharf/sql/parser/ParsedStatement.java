@@ -1,9 +1,9 @@
 package io.wharf.sql.parser;
 
-import io.wharf.sql.ast.WriteSyntax;
-import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.ListedRows;
+import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.StatementSyntax;
+import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,9 @@ public record ParsedStatement(
     public @Nullable ListedRows findListedRows() {
         return syntax instanceof WriteSyntax write
                         && write.operation() instanceof WriteSyntax.Insert insert
-                        && insert.source() instanceof QuerySyntax query
-                        && query.isBare()
-                        && query.body() instanceof QuerySyntax.ValuesList values
+                        && insert.source() != null
+                        && insert.source().isBare()
+                        && insert.source().body() instanceof QuerySyntax.ValuesList values
                         && values.rows() instanceof ListedRows rows
                         && source.indexOf('$', rows.getText().endOffset(), endOffset) < 0
                 ? rows
@@ -35,24 +35,29 @@ public record ParsedStatement(
 
     /** Returns the text of the {@link StatementSyntax.InsertTemplate}. {@code rows} is the result of {@link #findListedRows}. */
     public String formatInsertTemplate(ListedRows rows) {
-        StringBuilder text = new StringBuilder().append(source, startOffset, rows.getText().startOffset());
+        StringBuilder text =
+                new StringBuilder().append(source, startOffset, rows.getText().startOffset());
         for (int index = 0; index < rows.getColumnCount(); index++) {
             String expression = rows.findColumnExpression(index);
             text.append(index == 0 ? '(' : ',');
             if (rows.mixesDefaults(index)) {
- text.append("coalesce($").append(index + 1).append(",DEFAULT)");
- } else if (expression == null) {
+                text.append("coalesce($").append(index + 1).append(",DEFAULT)");
+            } else if (expression == null) {
                 text.append('$').append(index + 1);
             } else {
                 text.append(expression);
             }
         }
-        return text.append(')').append(source, rows.getText().endOffset(), endOffset).toString();
+        return text.append(')')
+                .append(source, rows.getText().endOffset(), endOffset)
+                .toString();
     }
 
     /** Returns whether a comment precedes or follows the statement, which must be the only one of its source. */
     public boolean hasOuterComment() {
-        return source.indexOf('/', 0, startOffset) >= 0 || source.indexOf('-', 0, startOffset) >= 0
-                || source.indexOf('/', endOffset) >= 0 || source.indexOf('-', endOffset) >= 0;
+        return source.indexOf('/', 0, startOffset) >= 0
+                || source.indexOf('-', 0, startOffset) >= 0
+                || source.indexOf('/', endOffset) >= 0
+                || source.indexOf('-', endOffset) >= 0;
     }
 }

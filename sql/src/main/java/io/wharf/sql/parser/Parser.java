@@ -1,8 +1,5 @@
 package io.wharf.sql.parser;
 
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
-import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
@@ -10,12 +7,15 @@ import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.StatementSyntax.UtilityStatement;
+import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.command.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses PostgreSQL's dialect by recursive descent. Invalid text is error 42601, and valid text that uses an
@@ -31,7 +31,8 @@ public final class Parser {
     private final TokenStream tokens;
     private final QueryParser queries;
 
-    private Parser(TokenStream tokens) { this.tokens = tokens;
+    private Parser(TokenStream tokens) {
+        this.tokens = tokens;
         this.queries = new QueryParser(tokens);
     }
 

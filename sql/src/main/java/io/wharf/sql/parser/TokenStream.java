@@ -26,10 +26,10 @@ final class TokenStream {
     }
 
     TokenStream(String source, int startOffset, int endOffset) {
- this(source, new Lexer(source, startOffset), endOffset);
- }
+        this(source, new Lexer(source, startOffset), endOffset);
+    }
 
- TokenStream(String source, Lexer lexer, int endOffset) {
+    TokenStream(String source, Lexer lexer, int endOffset) {
         this.source = source;
         this.lexer = lexer;
         this.tokens = lexer.tokenize(endOffset).toArray(Token[]::new);
