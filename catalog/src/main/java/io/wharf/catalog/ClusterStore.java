@@ -1,5 +1,6 @@
 package io.wharf.catalog;
 
+import com.google.common.collect.Lists;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
@@ -25,6 +26,7 @@ public final class ClusterStore implements ObjectStore {
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterStore.class);
     private static final Duration BACKGROUND_CONFIRMATION_AGE = Duration.ofSeconds(1);
+    private static final int MAX_KEYS_PER_IDENTITY_CHECK = 32;
 
     private final ObjectStore storage;
     private final Optional<String> clusterId;
@@ -140,6 +142,14 @@ public final class ClusterStore implements ObjectStore {
     public void deleteObject(String key) {
         checkIdentity();
         storage.deleteObject(qualifyKey(key));
+    }
+
+    @Override
+    public void deleteObjects(List<String> keys) {
+        for (List<String> batch : Lists.partition(keys, MAX_KEYS_PER_IDENTITY_CHECK)) {
+            checkIdentity();
+            storage.deleteObjects(batch.stream().map(this::qualifyKey).toList());
+        }
     }
 
     private String qualifyKey(String key) {

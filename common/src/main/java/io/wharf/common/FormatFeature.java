@@ -4,7 +4,7 @@ package io.wharf.common;
 public enum FormatFeature {
     STORED_INDEXES(2, "a stored index"),
 
-    STORAGE_DIRECTORY_5(2, "storage directory format 5"),
+    VOTE_BATCHES(2, "a batch of storage votes"),
 
     DATA_BUCKET(2, "storing table data in a bucket beside storage nodes");
 

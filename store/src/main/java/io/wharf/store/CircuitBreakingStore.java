@@ -117,6 +117,14 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public void deleteObjects(List<String> keys) {
+        var _ = runRequest(() -> {
+            store.deleteObjects(keys);
+            return keys;
+        });
+    }
+
+    @Override
     public void close() {
         scheduler.shutdownNow();
     }

@@ -1,5 +1,6 @@
 package io.wharf.store;
 
+import java.util.stream.Gatherers;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -67,6 +68,17 @@ public interface ObjectStore {
 
     /** Deletes the object if it exists. A deleted key can be created again. */
     void deleteObject(String key);
+
+    /** Like {@link #deleteObject} for each of {@code keys}, in any order. After an exception, any of them may remain. */
+    default void deleteObjects(List<String> keys) {
+        int maxConcurrentDeletes = 8;
+        var _ = keys.stream()
+                .gather(Gatherers.mapConcurrent(maxConcurrentDeletes, key -> {
+                    deleteObject(key);
+                    return key;
+                }))
+                .toList();
+    }
 
     /** Reads the wall clocks of a few of the store's servers. A store without servers returns none. */
     default List<ClockReading> readClocks() {

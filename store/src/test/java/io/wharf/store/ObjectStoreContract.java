@@ -153,6 +153,19 @@ public abstract class ObjectStoreContract {
     }
 
     @Test
+    void deletesManyKeysOfWhichSomeAreAbsentOrRepeated() {
+        List<String> keys = IntStream.range(0, 80)
+                .mapToObj(index -> prefix + "batch-" + index % 70)
+                .toList();
+        keys.subList(5, 60).forEach(batchKey -> store.putObject(batchKey, encodeText("content")));
+        store.putObject(key, encodeText("kept"));
+
+        store.deleteObjects(keys);
+
+        assertThat(store.listAllObjects(prefix)).extracting(ObjectSummary::key).containsExactly(key);
+    }
+
+    @Test
     void listsPagesInOrderWithoutDeletedKeys() {
         List<String> keys = IntStream.range(0, 30)
                 .mapToObj(index -> prefix + "log/%020d".formatted(index))

@@ -1,5 +1,6 @@
 package io.wharf.cluster.simulation;
 
+import java.util.stream.Gatherers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.StoredEntry;
@@ -139,6 +140,17 @@ final class SimulatedStore implements ObjectStore {
             store.deleteObject(key);
             return key;
         });
+    }
+
+    /** The default method would start threads that the simulation does not schedule. */
+    @Override
+    public void deleteObjects(List<String> keys) {
+        var _ = keys.stream()
+                .gather(Gatherers.mapConcurrent(8, key -> {
+                    deleteObject(key);
+                    return key;
+                }))
+                .toList();
     }
 
     private static StoredEntry decodeEntry(ByteString content) {

@@ -6,11 +6,9 @@ import io.wharf.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 
-/** Deletes objects of one database, a few at a time. */
+/** Deletes objects of one database. */
 final class ObjectDeleter {
-    private static final int MAX_CONCURRENT_DELETES = 8;
     private static final int PAGE_SIZE = 1000;
 
     private final ManifestLog log;
@@ -42,12 +40,7 @@ final class ObjectDeleter {
     }
 
     void deleteObjects(List<String> keys) {
-        var _ = keys.stream()
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_DELETES, key -> {
-                    log.getStore().deleteObject(key);
-                    return key;
-                }))
-                .toList();
+        log.getStore().deleteObjects(keys);
     }
 
     /** Deletes the log entries after {@code afterVersion} up to {@code lastVersion}, except for fences. */

@@ -86,6 +86,19 @@ public final class RecordingClient {
         });
     }
 
+    /** Each key's delete is linearizable by itself. */
+    public void deleteKeys(List<String> keys) {
+        Runnable call = () -> store.deleteObjects(keys);
+        for (String key : keys) {
+            Runnable innerCall = call;
+            call = () -> recordWrite(key, "delete", _ -> true, ABSENT, () -> {
+                innerCall.run();
+                return true;
+            });
+        }
+        call.run();
+    }
+
     private void writeKey(
             String key,
             String verb,

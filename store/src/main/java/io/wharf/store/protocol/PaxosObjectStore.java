@@ -1,5 +1,6 @@
 package io.wharf.store.protocol;
 
+import io.wharf.common.FormatFeature;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -102,8 +103,17 @@ public class PaxosObjectStore implements ObjectStore {
 
     @Override
     public void deleteObject(String key) {
-        Value tombstone = Value.newBuilder().setDeleted(true).build();
-        writeValue(encodeKey(key), new Write(Records::isLive, tombstone, ByteString.EMPTY, () -> {}));
+        writeValue(encodeKey(key), Write.DELETE);
+    }
+
+    @Override
+    public void deleteObjects(List<String> keys) {
+        if (router.getLayout().getMap().getFormatVersion() < FormatFeature.VOTE_BATCHES.getFormatVersion()) {
+            ObjectStore.super.deleteObjects(keys);
+            return;
+        }
+        new BatchDeleter(router, proposer)
+                .deleteKeys(keys.stream().map(PaxosObjectStore::encodeKey).distinct().toList());
     }
 
     @Override

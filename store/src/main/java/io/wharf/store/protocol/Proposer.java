@@ -49,7 +49,10 @@ public final class Proposer {
      * A write of {@code value}, whose ids the proposer fills in, if {@code condition} holds for the current record.
      * {@code blobUpload} sends the value's blob again if too few replicas hold it.
      */
-    public record Write(Predicate<KeyRecord> condition, Value value, ByteString content, Runnable blobUpload) {}
+    public record Write(Predicate<KeyRecord> condition, Value value, ByteString content, Runnable blobUpload) {
+        static final Write DELETE =
+                new Write(Records::isLive, Value.newBuilder().setDeleted(true).build(), ByteString.EMPTY, () -> {});
+    }
 
     /** A chosen record, and the node of {@code shard} that reported it first. */
     public record Chosen(KeyRecord record, ShardClient shard, int node) {}
@@ -77,7 +80,12 @@ public final class Proposer {
 
     /** Returns the write id, or empty if the condition did not hold. */
     public Optional<Ballot> writeValue(ByteString key, Write write) {
-        List<Ballot> attempts = new ArrayList<>();
+        return continueWrite(key, write, List.of());
+    }
+
+    /** Like {@link #writeValue}, after {@code earlierAttempts} whose outcome is unknown. */
+    Optional<Ballot> continueWrite(ByteString key, Write write, List<Ballot> earlierAttempts) {
+        List<Ballot> attempts = new ArrayList<>(earlierAttempts);
         for (RetryTimer timer = new RetryTimer(router, key); ; timer.awaitRetry()) {
             ShardClient shard = shardResolver.apply(key);
             Promise promise = attempts.isEmpty() ? takeReservation(shard, key, write) : null;
@@ -187,11 +195,7 @@ public final class Proposer {
             boolean checksSpace,
             Runnable blobUpload,
             RetryTimer timer) {
-        Ballot ballot = Ballot.newBuilder()
-                .setEpoch(shard.getEpoch())
-                .setCounter(ballotCounter.incrementAndGet())
-                .setProposerId(proposerId)
-                .build();
+        Ballot ballot = createBallot(shard);
         Prepare.Builder prepare =
                 Prepare.newBuilder().setKey(key).setBallot(ballot).setBlobId(newValue.getBlobId());
         if (checksSpace) {
@@ -216,6 +220,14 @@ public final class Proposer {
                 second.getStatus().getState().getPurgedEpoch());
         return new Promise(
                 ballot, highest.reply().getRecords(0), highest.node(), haveSameBallot(first, second), purgedEpoch);
+    }
+
+    Ballot createBallot(ShardClient shard) {
+        return Ballot.newBuilder()
+                .setEpoch(shard.getEpoch())
+                .setCounter(ballotCounter.incrementAndGet())
+                .setProposerId(proposerId)
+                .build();
     }
 
     /** Returns whether full replicas have prevented a quorum, which another ballot or map would not change. */

@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import io.wharf.store.proto.VoteBatch;
 import static io.wharf.store.protocol.Messages.createReply;
 import static io.wharf.store.protocol.Records.excludesNode;
 
@@ -73,6 +74,9 @@ final class Acceptor {
             case ACCEPT -> {
                 return acceptRecord(request.getAccept());
             }
+            case VOTE_BATCH -> {
+                return applyVotes(request.getVoteBatch());
+            }
             case INSTALL_RECORDS -> {
                 return installRecords(request.getInstallRecords().getRecordsList());
             }
@@ -110,6 +114,24 @@ final class Acceptor {
             default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
         }
         return createReply(Code.OK);
+    }
+
+    private Reply.Builder applyVotes(VoteBatch votes) {
+        Reply.Builder batchReply = createReply(Code.OK);
+        for (Prepare prepare : votes.getPreparesList()) {
+            Reply.Builder reply = prepareKey(prepare, 0);
+            if (reply.getCode() != Code.OK) {
+                return reply;
+            }
+            batchReply.addRecords(reply.getRecords(0));
+        }
+        for (Accept accept : votes.getAcceptsList()) {
+            Reply.Builder reply = acceptRecord(accept);
+            if (reply.getCode() != Code.OK) {
+                return reply;
+            }
+        }
+        return batchReply;
     }
 
     private Reply.Builder prepareKey(Prepare prepare, int maxContentBytes) {

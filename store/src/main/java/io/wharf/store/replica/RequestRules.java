@@ -16,6 +16,7 @@ public final class RequestRules {
         return switch (request.getOperationCase()) {
             case PREPARE,
                     ACCEPT,
+                    VOTE_BATCH,
                     ADVANCE_EPOCH,
                     RESOLVE_BLOB,
                     FENCE,
@@ -47,6 +48,7 @@ public final class RequestRules {
         boolean requiresVoting = switch (request.getOperationCase()) {
             case PREPARE,
                     ACCEPT,
+                    VOTE_BATCH,
                     ADVANCE_EPOCH,
                     READ_KEY,
                     LIST_KEYS,

@@ -1,5 +1,6 @@
 package io.wharf.store.simulation;
 
+import io.wharf.common.ClusterFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -74,6 +75,7 @@ final class StoreSimulation {
     private final boolean checksProgress;
     private final boolean prefersOutages;
     private final boolean hasPartialDiskFaults;
+    private final boolean deletesInBatches;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedProcess> clientProcesses = new ArrayList<>();
     private final SimulatedNetwork network;
@@ -95,9 +97,15 @@ final class StoreSimulation {
 
     /** With {@code hasPartialDiskFaults}, corrupt, foreign and hung disks replace some of the other faults, and voters of the moving map are lost. */
     StoreSimulation(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
+        this(seed, bug, hasPartialDiskFaults, false);
+    }
+
+    /** With {@code deletesInBatches}, the cluster has the latest format version, and each delete covers several keys. */
+    StoreSimulation(long seed, PlantedBug bug, boolean hasPartialDiskFaults, boolean deletesInBatches) {
         this.hasPartialDiskFaults = hasPartialDiskFaults;
+        this.deletesInBatches = deletesInBatches;
         random = new Random(new SplittableRandom(seed).nextLong());
-        initialLayout = ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3);
+        initialLayout = new ShardLayout(ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3).getMap().toBuilder().setFormatVersion(deletesInBatches ? ClusterFormat.LATEST_VERSION : 0).build());
         latestLayout = initialLayout;
         boolean changesNodes = bug == PlantedBug.NONE ? random.nextBoolean() : bug.needsMoves();
         spareNodeCount = changesNodes ? 1 + random.nextInt(3) : 0;
@@ -404,7 +412,13 @@ final class StoreSimulation {
                 switch (random.nextInt(16)) {
                     case 0 -> client.listKeys();
                     case 1 -> client.putKey(key, paddingBytes);
-                    case 2, 3, 4 -> client.deleteKey(key);
+                    case 2, 3, 4 -> {
+                        if (deletesInBatches) {
+                            client.deleteKeys(List.of(key, formatLogKey(position + 1), formatLogKey(position + 2)));
+                        } else {
+                            client.deleteKey(key);
+                        }
+                    }
                     case 5, 6, 7 -> client.replaceKey(key, paddingBytes);
                     case 8, 9 -> client.createKey(key, paddingBytes);
                     case 10 ->

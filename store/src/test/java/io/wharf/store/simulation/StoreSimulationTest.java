@@ -89,6 +89,15 @@ class StoreSimulationTest {
         assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
     }
 
+    @Test
+    void staysLinearizableWithBatchesOfDeletes() {
+        LongStream operationCounts = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .map(seed -> runSimulation(seed, new StoreSimulation(seed, PlantedBug.NONE, seed % 2 == 0, true))
+                        .operationCount());
+        assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
+    }
+
     /** The simulation itself checks linearizability, and that the store serves again within 5 s. */
     @Test
     void passesTheSeedOfALateResumption() {
