@@ -1,7 +1,7 @@
 package io.wharf.catalog;
 
-import com.google.common.collect.Lists;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;

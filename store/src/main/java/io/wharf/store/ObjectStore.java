@@ -1,11 +1,11 @@
 package io.wharf.store;
 
-import java.util.stream.Gatherers;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Gatherers;
 
 /**
  * Shared storage with the operations of S3. Operations on one key are linearizable. Every method blocks, is

@@ -1,6 +1,5 @@
 package io.wharf.cluster.simulation;
 
-import java.util.stream.Gatherers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.StoredEntry;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /** One process's client of the shared store. Requests and responses are lost or late, and a request outlives a crash. */
 final class SimulatedStore implements ObjectStore {

@@ -35,6 +35,7 @@ public final class LogFollower {
     private final ReentrantLock headLock = new ReentrantLock();
     private final Condition headAdvanced = headLock.newCondition();
     private final List<AtomicLong> loadSizes = new CopyOnWriteArrayList<>();
+    private final AtomicLong lastLocalPutVersion = new AtomicLong();
 
     /** The heap of the unflushed rows that the last spill left. */
     private volatile long unspillableBytes;
@@ -107,6 +108,11 @@ public final class LogFollower {
     /** Returns whether this node's owner writes the epoch of the head. A successor may have fenced it since. */
     public boolean isLocallyOwned() {
         return locallyOwnedEpoch != 0 && head.epoch() == locallyOwnedEpoch;
+    }
+
+    /** The local owner calls this before it puts the entry of {@code version}. */
+    public void recordLocalPut(long version) {
+        lastLocalPutVersion.accumulateAndGet(version, Math::max);
     }
 
     /** Installs a durable head unless the current one is as new. */
@@ -243,6 +249,9 @@ public final class LogFollower {
         for (LogHead current = head; current.getVersion() < targetVersion && !current.isDropped(); current = head) {
             count = (int) Math.min(count, targetVersion - current.getVersion());
             List<StoredEntry> entries = log.readEntries(current.getVersion() + 1, count);
+            if (entries.isEmpty() && admitsOnlyFence(current)) {
+                return;
+            }
             LogRoot root = log.readRoot();
             try {
                 if (root.dropped()) {
@@ -266,6 +275,13 @@ public final class LogFollower {
                 }
             }
         }
+    }
+
+    /** Returns whether only a fence can follow {@code current} so far. Fences are never trimmed, so the root need not be read. */
+    private boolean admitsOnlyFence(LogHead current) {
+        return current.epoch() > 0
+                && current.epoch() == locallyOwnedEpoch
+                && lastLocalPutVersion.get() <= current.getVersion();
     }
 
     /** The size of the log up to the checkpoint is estimated from {@code nextEntries}. */

@@ -242,6 +242,7 @@ final class CommitLoop {
             List<PendingRequest> batch, BatchValidator.Decision decision, StoredEntry entry) {
         putStartNanos = ticker.read();
         putInFlight = true;
+        replica.getFollower().recordLocalPut(entry.getVersion());
         try {
             return repeatRequest(() -> {
                 try {

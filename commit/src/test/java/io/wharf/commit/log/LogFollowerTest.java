@@ -1,6 +1,7 @@
 package io.wharf.commit.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.LoggedTransaction;
@@ -12,6 +13,7 @@ import io.wharf.table.write.Changes;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +49,27 @@ class LogFollowerTest {
             follower.readToEnd();
 
             assertThat(follower.getHead().getVersion()).isEqualTo(expectedVersion);
+        }
+    }
+
+    /** The root is unreadable, so only a follower that reads it fails. An entry that the owner has put may have been trimmed. */
+    @Test
+    void readsNoRootOnTheOwnersNodeUntilItsNextPut(@TempDir Path directory) {
+        ManifestLog log = new ManifestLog(new InMemoryObjectStore(), "test");
+        try (DuckDbInstance duckDb = DuckDbInstance.open(
+                        new DuckDbSettings(1, 1L << 30, directory.resolve("spill"), List.of(directory), false));
+                TableStorage storage = new TableStorage(
+                        log.getStore(), duckDb, TableStorage.Options.createDefault(directory, 1 << 20))) {
+            LogFollower follower = new LogFollower(log, storage);
+            LogHead head = follower.appendFence(1);
+            log.getStore().putObject(log.getDatabasePrefix() + "root", ByteString.copyFromUtf8("corrupt"));
+            assertThatThrownBy(follower::readToEnd).hasMessageContaining("root");
+
+            follower.setLocallyOwnedEpoch(1);
+            follower.readToEnd();
+
+            follower.recordLocalPut(head.getVersion() + 1);
+            assertThatThrownBy(follower::readToEnd).hasMessageContaining("root");
         }
     }
 }

@@ -85,8 +85,15 @@ final class RequestRouter implements AutoCloseable {
         requestCounts.forEach((operation, count) -> {
             counters.put(operation.name().toLowerCase(Locale.ROOT), count.sum());
             switch (operation) {
-                case PREPARE, ACCEPT, VOTE_BATCH, ADVANCE_EPOCH, READ_KEY, LIST_KEYS, READ_BLOCKS, WRITE_BLOCKS, FETCH_RECORDS ->
-                    counters.merge("client_requests", count.sum(), Long::sum);
+                case PREPARE,
+                        ACCEPT,
+                        VOTE_BATCH,
+                        ADVANCE_EPOCH,
+                        READ_KEY,
+                        LIST_KEYS,
+                        READ_BLOCKS,
+                        WRITE_BLOCKS,
+                        FETCH_RECORDS -> counters.merge("client_requests", count.sum(), Long::sum);
                 default -> {}
             }
         });

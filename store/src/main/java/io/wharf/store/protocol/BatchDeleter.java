@@ -30,7 +30,9 @@ final class BatchDeleter {
                 Multimaps.asMap(Multimaps.index(keys, router::getShard)).values()) {
             for (List<ByteString> batch : Lists.partition(shardKeys, KEYS_PER_BATCH)) {
                 // A single delete learns the epoch, ballot or map for which the batch was refused.
-                for (int index = 0; index < batch.size() && !tryDeleteBatch(batch.subList(index, batch.size())); index++) {
+                for (int index = 0;
+                        index < batch.size() && !tryDeleteBatch(batch.subList(index, batch.size()));
+                        index++) {
                     deleteKey(batch.get(index), List.of());
                 }
             }
@@ -67,7 +69,8 @@ final class BatchDeleter {
         }
         if (accepts.getAcceptsCount() > 0
                 && !runRound(shard, accepts, keys.getFirst()).hasQuorum()) {
-            accepts.getAcceptsList().forEach(accept -> deleteKey(accept.getRecord().getKey(), List.of(ballot)));
+            accepts.getAcceptsList()
+                    .forEach(accept -> deleteKey(accept.getRecord().getKey(), List.of(ballot)));
         }
         undecidedKeys.forEach(key -> deleteKey(key, List.of()));
         return true;

@@ -1,9 +1,9 @@
 package io.wharf.store.protocol;
 
-import io.wharf.common.FormatFeature;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.common.FormatFeature;
 import io.wharf.store.ByteRanges;
 import io.wharf.store.FileChannels;
 import io.wharf.store.ObjectStore;
@@ -113,7 +113,10 @@ public class PaxosObjectStore implements ObjectStore {
             return;
         }
         new BatchDeleter(router, proposer)
-                .deleteKeys(keys.stream().map(PaxosObjectStore::encodeKey).distinct().toList());
+                .deleteKeys(keys.stream()
+                        .map(PaxosObjectStore::encodeKey)
+                        .distinct()
+                        .toList());
     }
 
     @Override

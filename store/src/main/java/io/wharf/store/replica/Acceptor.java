@@ -1,6 +1,5 @@
 package io.wharf.store.replica;
 
-import io.wharf.store.proto.VoteBatch;
 import static io.wharf.store.protocol.Messages.createReply;
 import static io.wharf.store.protocol.Records.excludesNode;
 
@@ -17,6 +16,7 @@ import io.wharf.store.proto.Reply.Code;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ResolveBlob;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.proto.VoteBatch;
 import io.wharf.store.protocol.Records;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.wharf.store.simulation;
 
-import io.wharf.common.ClusterFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.ClusterFormat;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.history.RecordingClient;
 import io.wharf.store.history.RegisterHistory;
@@ -105,7 +105,9 @@ final class StoreSimulation {
         this.hasPartialDiskFaults = hasPartialDiskFaults;
         this.deletesInBatches = deletesInBatches;
         random = new Random(new SplittableRandom(seed).nextLong());
-        initialLayout = new ShardLayout(ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3).getMap().toBuilder().setFormatVersion(deletesInBatches ? ClusterFormat.LATEST_VERSION : 0).build());
+        initialLayout = new ShardLayout(ShardLayout.createInitial(random.nextInt(10) == 0 ? 4 : 3).getMap().toBuilder()
+                .setFormatVersion(deletesInBatches ? ClusterFormat.LATEST_VERSION : 0)
+                .build());
         latestLayout = initialLayout;
         boolean changesNodes = bug == PlantedBug.NONE ? random.nextBoolean() : bug.needsMoves();
         spareNodeCount = changesNodes ? 1 + random.nextInt(3) : 0;
