@@ -51,3 +51,31 @@ as the mean of the second half of 40 to 100 requests with random parameters.
 | A customer's last 20 rows: 4 columns, all columns | 0.73, 3.0 |
 
 The index is a twentieth of a lookup's bytes. The rest are the row's pages.
+
+## Random primary keys
+
+12 million rows with uuid keys in 40 files, with 420 MB of key indexes. Each cache had 16 MB. One connection committed 500 rows at a time
+with `ON CONFLICT DO NOTHING`, for 15 s in each case after 15 s of the same. The machine was busy, and each figure is one run.
+
+| For one commit on the ingest node | Per-file key indexes, at `9d61dbd5` | The same with the block cache | Runs |
+|---|---|---|---|
+| New keys: MB received | 49 | 137 | 0.04 |
+| New keys: CPU ms | 173 | 533 | 14 |
+| A fifth of the keys old: MB | 49 | 195 | 1.6 |
+| A fifth of the keys old: CPU ms | 261 | 869 | 44 |
+
+The runs took 21 bytes a row. Their filters took 28 MB of heap beside the caches, so a part of the gain is more memory: the files' filters have
+24 MB, and did not fit. The other part is that a key probes a few filters instead of 40.
+
+Runs for every primary key were rejected: ascending keys and cached tables gain nothing from them, and would pay for the merges. Files keep
+their key indexes, because key joins merge with those on all cores.
+
+## Unique indexes
+
+The owner must decide whether two concurrent commits insert one key.
+
+| Option | Verdict |
+|---|---|
+| The owner computes the keys of both, as for the primary key | It would evaluate users' expressions in its commit loop |
+| The writer validates again whenever rows were added | Concurrent small commits would take turns through reservations, which last at most a fifth of the time |
+| A commit carries a 4-byte hash of each key | Chosen. A false match only costs a validation: one in 4,000 for 500 keys against 2,000 |

@@ -50,7 +50,6 @@ CREATE TABLE invalid (a int CHECK (b > 0));
 CREATE TABLE invalid (a int CHECK (a > (SELECT 1)));
 CREATE TABLE invalid (a int CHECK (sum(a) > 0));
 CREATE TABLE invalid (a int CONSTRAINT c CHECK (a > 0), CONSTRAINT c CHECK (a > 1));
-CREATE TABLE invalid (a int UNIQUE); -- refused
 CREATE TABLE invalid (a int REFERENCES tariffs); -- refused
 
 -- Serial and identity columns

@@ -15,7 +15,6 @@ CREATE INDEX ON users USING nosuch (tags);
 CREATE INDEX ON users (age) WHERE nosuch > 1;
 CREATE INDEX ON users (age) INCLUDE (nosuch);
 CREATE INDEX ON users (age) WHERE random() > 0.5;
-CREATE UNIQUE INDEX ON users (email); -- refused
 SELECT indexname, indexdef FROM pg_indexes WHERE tablename = 'users';
 SELECT indexrelid::regclass::text, indisunique, indisprimary, indnatts, indnkeyatts, array_to_string(indkey, ' '), array_to_string(indoption, ' '), pg_get_expr(indpred, indrelid), pg_get_indexdef(indexrelid, 1, true), amname FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am m ON m.oid = relam WHERE indrelid = 'users'::regclass;
 ALTER TABLE users RENAME COLUMN email TO "E-mail";

@@ -30,7 +30,7 @@ EXPLAIN SELECT 1 INTO explained; -- refused
 SET XML OPTION CONTENT; -- refused
 SET search_path FROM CURRENT; -- refused
 UPDATE t SET (id, s) = ROW(v.*) FROM (VALUES (1, 'a')) v; -- refused
-INSERT INTO t VALUES (1) ON CONFLICT (lower(s)) DO NOTHING; -- refused
+INSERT INTO t VALUES (1) ON CONFLICT (lower(s)) DO NOTHING;
 INSERT INTO t VALUES (1) ON CONFLICT (id int4_ops) DO NOTHING; -- refused
 CREATE INDEX ON t USING brin (id int4_bloom_ops (n_distinct_per_range = 20)); -- refused
 CREATE TABLE refused (a int, b int, PRIMARY KEY (a, b WITHOUT OVERLAPS)); -- refused

@@ -53,6 +53,21 @@ public record TableDefinition(
         return keyName == null ? name + "_pkey" : keyName;
     }
 
+    /** Returns the index that stands for the primary key, which the table has. */
+    public IndexDefinition describePrimaryKey() {
+        return IndexDefinition.createForColumns(
+                getPrimaryKeyName(),
+                IndexDefinition.Kind.PRIMARY_KEY,
+                primaryKey.stream().map(index -> columns.get(index).id()).toList(),
+                List.of(),
+                false);
+    }
+
+    /** Returns whether an index other than the primary key is unique. */
+    public boolean hasUniqueIndex() {
+        return !indexes.isEmpty() && indexes.stream().anyMatch(IndexDefinition::isUnique);
+    }
+
     /** Returns the ids below {@code nextColumnId} that no column has. */
     public Set<Integer> listDroppedColumnIds() {
         Set<Integer> columnIds = new TreeSet<>();

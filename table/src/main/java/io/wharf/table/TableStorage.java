@@ -22,6 +22,7 @@ import io.wharf.table.cache.ObjectTransfers;
 import io.wharf.table.cache.ParquetFileCache;
 import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.KeyCache;
 import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DeleteFile;
@@ -93,6 +94,7 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
     private final DataFileCache fileCache;
+    private final KeyCache keyCache = new KeyCache();
     private final WorkerPool computeWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
     private final SharedKeyFilters keyFilters =
@@ -139,6 +141,10 @@ public final class TableStorage implements AutoCloseable {
 
     public ObjectReader getObjectReader() {
         return blockCache;
+    }
+
+    public KeyCache getKeyCache() {
+        return keyCache;
     }
 
     public DataFileCache getFileCache() {

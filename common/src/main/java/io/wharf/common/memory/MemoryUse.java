@@ -9,6 +9,8 @@ public enum MemoryUse {
     SUMMARY_CACHE(Kind.REVOCABLE, 4, "summaries"),
     PLAN_CACHE(Kind.REVOCABLE, 6, "cached statements and plans"),
     OBJECT_METADATA(Kind.REVOCABLE, 3, "the block checksums and footers of files"),
+    INDEX_FILTERS(Kind.REVOCABLE, 25, "the Bloom filters of unique indexes"),
+    UNIQUE_KEYS(Kind.REVOCABLE, 10, "the unique keys of unflushed rows"),
     DELETE_FILE_CACHE(Kind.REVOCABLE, 2, "the deleted row ids of bulk commits"),
 
     MESSAGES(Kind.SESSION, 40, "large messages and unnamed statements"),

@@ -66,6 +66,7 @@ public final class DistributedWriter implements WriteSplitter {
         List<ScanPeer> peers = peerSupplier.get();
         if (peers.isEmpty()
                 || !write.returning().isEmpty()
+                || !write.arbiterNames().isEmpty()
                 || !isSelfContained(write.changes())
                 || OrderedJoins.dependsOnSort(write.changes())) {
             return Optional.empty();

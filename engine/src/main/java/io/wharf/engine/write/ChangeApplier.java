@@ -24,6 +24,9 @@ final class ChangeApplier implements AutoCloseable {
         this.scope = scope;
         this.write = write;
         this.writer = new ChangeWriter(write.kind(), write.repeatPolicy(), write.table(), workspace);
+        if (!write.arbiterNames().isEmpty()) {
+            writer.getTableWriter().setArbiters(write.arbiterNames());
+        }
         if (write.replacesKeys()) {
             writer.getTableWriter().assumeVacantKeys();
         }

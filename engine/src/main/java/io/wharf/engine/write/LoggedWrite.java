@@ -130,6 +130,9 @@ public final class LoggedWrite implements LoggedStatement {
         if (UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged)) {
             return rerunStatement(before, () -> null, "reads a system view or the catalog");
         }
+        if (!write.arbiterNames().isEmpty()) {
+            return rerunStatement(before, () -> null, "has ON CONFLICT on a unique index other than the primary key");
+        }
         SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;
         try {

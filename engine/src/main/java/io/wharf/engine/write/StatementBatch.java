@@ -149,7 +149,8 @@ public final class StatementBatch {
                                 Stream.of(new ResultColumn("execution_index", SqlType.BIGINT)))
                         .toList(),
                 write.keys(),
-                write.replacesKeys());
+                write.replacesKeys(),
+                write.arbiterNames());
         Variant first = variants.getFirst();
         List<RowBatch> returnedRows = new ArrayList<>();
         Workspace changed = workspace;

@@ -25,6 +25,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             boolean notNull,
             @Nullable String notNullName,
             @Nullable PrimaryKeyElement primaryKey,
+            List<UniqueElement> uniqueConstraints,
             @Nullable SourceExpression defaultClause,
             @Nullable IdentityClause identity,
             List<CheckElement> checks)
@@ -38,6 +39,16 @@ public sealed interface SchemaSyntax extends StatementSyntax {
 
     record PrimaryKeyElement(@Nullable String name, List<Identifier> columnNames, int offset)
             implements TableElement, Alteration {}
+
+    record UniqueElement(
+            @Nullable String name,
+            List<Identifier> columnNames,
+            List<Identifier> includedNames,
+            boolean nullsNotDistinct,
+            int offset)
+            implements TableElement, Alteration {}
+
+    record UniqueUsingIndex(@Nullable String name, String indexName) implements TableElement, Alteration {}
 
     record LikeElement(
             QualifiedName source,
@@ -88,7 +99,9 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             String method,
             List<IndexKey> keys,
             List<Identifier> includedNames,
-            @Nullable SourceExpression predicate)
+            @Nullable SourceExpression predicate,
+            boolean unique,
+            boolean nullsNotDistinct)
             implements SchemaSyntax {}
 
     record RenameIndex(QualifiedName name, boolean ifExists, String newName) implements SchemaSyntax {}

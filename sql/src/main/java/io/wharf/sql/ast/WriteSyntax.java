@@ -22,7 +22,8 @@ public record WriteSyntax(
 
     /** {@code assignments} is empty for DO NOTHING. */
     public record OnConflict(
-            List<Identifier> columnNames,
+            List<ExpressionSyntax> keys,
+            @Nullable ExpressionSyntax predicate,
             @Nullable String constraintName,
             List<SetClause> assignments,
             @Nullable ExpressionSyntax where) {}

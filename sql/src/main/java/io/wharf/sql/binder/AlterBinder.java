@@ -107,6 +107,8 @@ final class AlterBinder {
                     builder.restartIdentity(restart.columnName(), restart.value());
                 case SchemaSyntax.SetNotNull set -> builder.setNotNull(set.columnName(), set.notNull());
                 case SchemaSyntax.PrimaryKeyElement key -> builder.setPrimaryKey(key);
+                case SchemaSyntax.UniqueElement unique -> builder.addUniqueConstraints(List.of(unique));
+                case SchemaSyntax.UniqueUsingIndex unique -> builder.adoptIndex(unique);
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
                 case SchemaSyntax.RenameRelation _, SchemaSyntax.SetSchema _ ->
                     throw new IllegalArgumentException(alteration + " cannot follow another action");
@@ -152,6 +154,7 @@ final class AlterBinder {
                     "adding a serial or identity column, or one with a CHECK constraint,");
         }
         builder.addColumn(add.column());
+        builder.addUniqueConstraints(add.column().uniqueConstraints());
         SchemaSyntax.SourceExpression clause = add.column().defaultClause();
         if (clause != null) {
             ColumnDefinition column = builder.getColumn(name);
@@ -207,7 +210,7 @@ final class AlterBinder {
     }
 
     private void dropConstraint(TableDefinition table, TableBuilder builder, SchemaSyntax.DropConstraint drop) {
-        if (builder.dropCheck(drop.constraintName())) {
+        if (builder.dropCheck(drop.constraintName()) || builder.dropUniqueConstraint(drop.constraintName())) {
             return;
         }
         if (builder.hasPrimaryKey() && drop.constraintName().equals(table.getPrimaryKeyName())) {

@@ -141,19 +141,26 @@ final class CreateBinder {
 
         List<SchemaSyntax.PrimaryKeyElement> keys = new ArrayList<>();
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
+        List<SchemaSyntax.UniqueElement> uniqueConstraints = new ArrayList<>();
         for (SchemaSyntax.TableElement element : create.elements()) {
             switch (element) {
                 case SchemaSyntax.ColumnElement column -> {
                     builder.addColumn(column);
                     checks.addAll(column.checks());
+                    uniqueConstraints.addAll(column.uniqueConstraints());
                 }
                 case SchemaSyntax.CheckElement check -> checks.add(check);
                 case SchemaSyntax.LikeElement like -> copyColumns(like, builder);
                 case SchemaSyntax.PrimaryKeyElement key -> keys.add(key);
+                case SchemaSyntax.UniqueElement unique -> uniqueConstraints.add(unique);
+                case SchemaSyntax.UniqueUsingIndex _ ->
+                    throw new WharfException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "cannot use an existing index in CREATE TABLE");
             }
         }
         checks.forEach(builder::addCheck);
         keys.forEach(builder::setPrimaryKey);
+        builder.addUniqueConstraints(uniqueConstraints);
         return createRelation("CREATE TABLE", builder.build(), false);
     }
 

@@ -53,7 +53,10 @@ final class IndexBinder {
             names.add(name);
         }
         builder.addIndex(index.withName(ObjectNames.generateName(
-                table.name(), String.join("_", names), "idx", name -> ObjectNames.isUsed(catalog, table, name))));
+                table.name(),
+                String.join("_", names),
+                index.kind() == IndexDefinition.Kind.UNIQUE_CONSTRAINT ? "key" : "idx",
+                name -> ObjectNames.isUsed(catalog, table, name))));
     }
 
     Command bindCreate(SchemaSyntax.CreateIndex create) {
@@ -75,6 +78,11 @@ final class IndexBinder {
         if (!SystemCatalog.INDEX_METHOD_OIDS.containsKey(create.method())) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT, "access method \"" + create.method() + "\" does not exist");
+        }
+        if (create.unique() && !create.method().equals("btree")) {
+            throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "access method \"" + create.method() + "\" does not support unique indexes");
         }
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
         ExpressionBinder binder = createExpressionBinder(context, table, Field.referenceSymbols(symbols));
@@ -117,7 +125,9 @@ final class IndexBinder {
                 keys,
                 includedIds,
                 predicateSql,
-                Stream.concat(readIds, includedIds.stream()).distinct().toList());
+                Stream.concat(readIds, includedIds.stream()).distinct().toList(),
+                create.unique() ? IndexDefinition.Kind.UNIQUE_INDEX : IndexDefinition.Kind.PLAIN,
+                create.nullsNotDistinct());
     }
 
     private String getStoredText(SchemaSyntax.SourceExpression source) {

@@ -1,8 +1,7 @@
 package io.wharf.sql.binder;
 
 import com.google.common.collect.Streams;
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -25,12 +24,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on its primary key. */
+/** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on the keys of its arbiter. */
 final class InsertBinder {
     private final BindContext context;
     private final WriteTarget target;
@@ -95,12 +92,23 @@ final class InsertBinder {
     private Operation bindOperation(
             WriteSyntax.Insert insert, BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
         WriteSyntax.OnConflict onConflict = insert.onConflict();
-        if (onConflict != null) {
-            checkConflictTarget(onConflict);
+        List<IndexDefinition> arbiters =
+                onConflict == null ? List.of() : new ConflictTargets(context, target).resolveArbiters(onConflict);
+        if (onConflict == null || arbiters.isEmpty()) {
+            return insertRows(rows, returning);
+        } else if (!onConflict.assignments().isEmpty()
+                || arbiters.getLast().kind() == IndexDefinition.Kind.PRIMARY_KEY) {
+            return upsertRows(rows.toPlan(context), onConflict, arbiters.getFirst(), returning);
         }
-        return onConflict == null || table.primaryKey().isEmpty()
-                ? insertRows(rows, returning)
-                : upsertRows(rows.toPlan(context), onConflict, returning);
+        // The table writer searches the arbiters, which is a read of the table.
+        context.getScannedTableIds().add(table.id());
+        return new Operation(
+                Write.Kind.INSERT,
+                Write.RepeatPolicy.SKIP_REPEATED_KEY,
+                insertRows(rows, returning).query(),
+                null,
+                false,
+                arbiters.stream().map(IndexDefinition::name).toList());
     }
 
     /** Returns the proposed rows, with exactly the table's columns. */
@@ -168,35 +176,42 @@ final class InsertBinder {
                 false);
     }
 
-    private void checkConflictTarget(WriteSyntax.OnConflict onConflict) {
-        String constraintName = onConflict.constraintName();
-        if (constraintName != null
-                && (table.primaryKey().isEmpty() || !constraintName.equals(table.getPrimaryKeyName()))) {
-            throw new WharfException(
-                    SqlState.UNDEFINED_OBJECT,
-                    "constraint \"" + constraintName + "\" for table \"" + table.name() + "\" does not exist");
+    /** Joins each proposed row of {@code source} to the row of {@code scan} with which it conflicts in {@code arbiter}. */
+    private Plan joinConflicts(Plan source, Plan.TableScan scan, IndexDefinition arbiter, boolean dependsOnOrder) {
+        BoundIndex proposed = BoundIndex.bindIndex(context, table, arbiter, Field.referenceSymbols(source.outputs()));
+        BoundIndex existing = BoundIndex.bindIndex(context, table, arbiter, Field.referenceSymbols(scan.columns()));
+        boolean isPartial = arbiter.predicateSql() != null;
+        List<Expression> conditions =
+                new ArrayList<>(isPartial && arbiter.nullsNotDistinct() ? List.of(proposed.predicate()) : List.of());
+        for (int index = 0; index < proposed.keys().size(); index++) {
+            Expression proposedKey = proposed.keys().get(index);
+            conditions.add(new Expression.Comparison(
+                    arbiter.nullsNotDistinct() ? ComparisonOperator.NOT_DISTINCT : ComparisonOperator.EQUAL,
+                    isPartial ? selectOrNull(proposed.predicate(), proposedKey) : proposedKey,
+                    existing.keys().get(index)));
         }
-        Set<Integer> indexes =
-                onConflict.columnNames().stream().map(target::resolveColumn).collect(Collectors.toSet());
-        if (!indexes.isEmpty() && !indexes.equals(Set.copyOf(table.primaryKey()))) {
-            throw new WharfException(
-                    SqlState.INVALID_COLUMN_REFERENCE,
-                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-        }
+        return new Plan.Join(
+                Plan.JoinKind.LEFT,
+                source,
+                SelectBinder.createFilter(scan, existing.predicate()),
+                Expressions.combineConjuncts(conditions),
+                false,
+                dependsOnOrder);
     }
 
     private Operation upsertRows(
-            Plan source, WriteSyntax.OnConflict onConflict, List<QuerySyntax.SelectItem> returning) {
+            Plan source,
+            WriteSyntax.OnConflict onConflict,
+            IndexDefinition arbiter,
+            List<QuerySyntax.SelectItem> returning) {
         Plan.TableScan scan = context.createScan(table, true);
         List<Expression> proposedRow = Field.referenceSymbols(source.outputs());
         List<Expression> oldRow = Field.referenceSymbols(scan.columns());
-        Expression keyEquality = Expressions.combineConjuncts(table.primaryKey().stream()
-                .<Expression>map(index ->
-                        new Expression.Comparison(ComparisonOperator.EQUAL, proposedRow.get(index), oldRow.get(index)))
-                .toList());
+        boolean isByPrimaryKey = arbiter.kind() == IndexDefinition.Kind.PRIMARY_KEY;
+        List<Integer> joinedKey = isByPrimaryKey ? table.primaryKey() : List.of();
         // An unconditional DO UPDATE fails on a repeated key in any order.
         boolean dependsOnOrder = onConflict.assignments().isEmpty() || onConflict.where() != null;
-        Plan join = new Plan.Join(Plan.JoinKind.LEFT, source, scan, keyEquality, false, dependsOnOrder);
+        Plan join = joinConflicts(source, scan, arbiter, dependsOnOrder);
         Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
         // PostgreSQL checks a proposed row even if it conflicts. The test is true unless it raises an error.
         Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow));
@@ -204,13 +219,12 @@ final class InsertBinder {
         // writer.
         Map<Integer, Expression> violations = new LinkedHashMap<>();
         IntStream.range(0, oldRow.size())
-                .filter(index -> table.columns().get(index).notNull()
-                        && !table.primaryKey().contains(index))
+                .filter(index -> table.columns().get(index).notNull() && !joinedKey.contains(index))
                 .forEach(index -> violations.put(index, new Expression.IsNull(proposedRow.get(index))));
         // PostgreSQL also computes each value of a conflicting row. These tests are false unless they raise an error.
         List<Expression> errorTests = new ArrayList<>();
         for (int index = 0; index < oldRow.size(); index++) {
-            if (!table.primaryKey().contains(index)
+            if (!joinedKey.contains(index)
                     && mayBeComputed(source, source.outputs().get(index))) {
                 errorTests.add(new Expression.Comparison(
                         ComparisonOperator.GREATER, new Expression.IsNull(proposedRow.get(index)), Expressions.TRUE));
@@ -242,7 +256,7 @@ final class InsertBinder {
         Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
         List<Expression> updatedRow = target.bindUpdatedRow(
                 onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
-        boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
+        boolean keepsKey = isByPrimaryKey && KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
         Plan rows = join;
         Expression writesRow = Expressions.TRUE;
         Expression condition =
@@ -266,7 +280,9 @@ final class InsertBinder {
         for (int index = 0; index < oldRow.size(); index++) {
             Expression proposedValue = proposedRow.get(index);
             newRow.add(
-                    target.isExactKeyColumn(index) && updatedRow.get(index).equals(oldRow.get(index))
+                    isByPrimaryKey
+                                    && target.isExactKeyColumn(index)
+                                    && updatedRow.get(index).equals(oldRow.get(index))
                             ? proposedValue
                             : WriteTarget.selectValue(
                                     Stream.of(isNew, violations.get(index))
@@ -281,7 +297,8 @@ final class InsertBinder {
                 Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,
                 guardReturning(writesRow, target.projectChange(change, returning, outer, namespace -> namespace, null)),
                 keepsKey ? keys : null,
-                keepsKey);
+                keepsKey,
+                isByPrimaryKey ? List.of() : List.of(arbiter.name()));
     }
 
     /** Returns whether a projection in {@code plan} may compute its {@code output}, which an executor skips for a row that it does not need. */

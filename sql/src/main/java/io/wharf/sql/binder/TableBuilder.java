@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
@@ -16,8 +17,10 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.ObjectNames;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -295,8 +298,20 @@ final class TableBuilder {
                     "multiple primary keys for table \"" + original.name() + "\" are not allowed",
                     offset);
         }
-        List<Integer> columnIds = new ArrayList<>();
+        List<Integer> columnIds = resolveKeyColumns(key.columnNames(), "primary key", offset);
         for (Identifier name : key.columnNames()) {
+            checkKeyType(getColumn(name.name()).type());
+            setNotNull(name.name(), true);
+        }
+        keyName = key.name() == null
+                ? ObjectNames.generateName(original.name(), "", "pkey", this::isIndexNameUsed)
+                : checkIndexName(key.name());
+        keyColumnIds = columnIds;
+    }
+
+    private List<Integer> resolveKeyColumns(List<Identifier> names, String constraintKind, int offset) {
+        List<Integer> columnIds = new ArrayList<>();
+        for (Identifier name : names) {
             ColumnDefinition column = findColumn(name.name())
                     .orElseThrow(() -> context.createError(
                             SqlState.UNDEFINED_COLUMN,
@@ -305,17 +320,85 @@ final class TableBuilder {
             if (columnIds.contains(column.id())) {
                 throw context.createError(
                         SqlState.DUPLICATE_COLUMN,
-                        "column \"" + name.name() + "\" appears twice in primary key constraint",
+                        "column \"" + name.name() + "\" appears twice in " + constraintKind + " constraint",
                         offset);
             }
-            checkKeyType(column.type());
             columnIds.add(column.id());
-            setNotNull(name.name(), true);
         }
-        keyName = key.name() == null
-                ? ObjectNames.generateName(original.name(), "", "pkey", this::isIndexNameUsed)
-                : checkIndexName(key.name());
-        keyColumnIds = columnIds;
+        return columnIds;
+    }
+
+    /** Adds the constraints of one statement. As in PostgreSQL, an unnamed one is omitted if it repeats an earlier one, or the key of a new table. */
+    void addUniqueConstraints(List<SchemaSyntax.UniqueElement> constraints) {
+        Set<IndexDefinition> added = new HashSet<>();
+        if (original.columns().isEmpty()) {
+            added.add(IndexDefinition.createForColumns(
+                    "", IndexDefinition.Kind.UNIQUE_CONSTRAINT, keyColumnIds, List.of(), false));
+        }
+        for (SchemaSyntax.UniqueElement constraint : constraints) {
+            IndexDefinition index = IndexDefinition.createForColumns(
+                    "",
+                    IndexDefinition.Kind.UNIQUE_CONSTRAINT,
+                    resolveKeyColumns(constraint.columnNames(), "unique", constraint.offset()),
+                    resolveKeyColumns(constraint.includedNames(), "unique", constraint.offset()),
+                    constraint.nullsNotDistinct());
+            boolean isNew = added.add(index);
+            if (constraint.name() != null) {
+                checkNotCheckName(constraint.name());
+                addIndex(index.withName(constraint.name()));
+            } else if (isNew) {
+                IndexBinder.addUnnamedIndex(context.getEnvironment().catalog(), this, index);
+            }
+        }
+    }
+
+    /** Makes a unique index that of a constraint. */
+    void adoptIndex(SchemaSyntax.UniqueUsingIndex constraint) {
+        String indexName = constraint.indexName();
+        IndexDefinition index = indexes.stream()
+                .filter(candidate -> candidate.name().equals(indexName))
+                .findFirst()
+                .orElseThrow(() ->
+                        new WharfException(SqlState.UNDEFINED_OBJECT, "index \"" + indexName + "\" does not exist"));
+        IndexDefinition adopted = IndexDefinition.createForColumns(
+                Objects.requireNonNullElse(constraint.name(), indexName),
+                IndexDefinition.Kind.UNIQUE_CONSTRAINT,
+                index.keys().stream().map(IndexDefinition.Key::columnId).toList(),
+                index.includedColumnIds(),
+                index.nullsNotDistinct());
+        if (index.kind() != IndexDefinition.Kind.UNIQUE_INDEX
+                || index.hasExpressions()
+                || !adopted.keys().equals(index.keys())) {
+            throw new WharfException(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "cannot create a unique constraint using index \"" + indexName + "\"")
+                    .withDetail(
+                            "The index must be unique, have only columns in the default order and no predicate, and belong to no constraint.");
+        }
+        checkNotCheckName(adopted.name());
+        indexes.remove(index);
+        addIndex(adopted);
+    }
+
+    private void checkNotCheckName(String name) {
+        if (checks.stream().anyMatch(check -> check.name().equals(name))) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_OBJECT,
+                    "constraint \"" + name + "\" for relation \"" + original.name() + "\" already exists");
+        }
+    }
+
+    private List<String> listUniqueConstraintNames() {
+        return indexes.stream()
+                .filter(index -> index.kind() == IndexDefinition.Kind.UNIQUE_CONSTRAINT)
+                .map(IndexDefinition::name)
+                .toList();
+    }
+
+    /** Returns false if there is no UNIQUE constraint {@code name}. */
+    boolean dropUniqueConstraint(String name) {
+        return listUniqueConstraintNames().contains(name)
+                && indexes.removeIf(index -> index.name().equals(name));
     }
 
     private boolean isIndexNameUsed(String name) {
@@ -340,7 +423,7 @@ final class TableBuilder {
     }
 
     void dropIndex(String name) {
-        if (name.equals(keyName)) {
+        if (name.equals(keyName) || listUniqueConstraintNames().contains(name)) {
             throw new WharfException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop index " + name + " because constraint " + name + " on table " + original.name()
@@ -350,8 +433,10 @@ final class TableBuilder {
     }
 
     void renameConstraint(String name, String newName) {
-        List<String> names = Stream.concat(
-                        Stream.ofNullable(keyName), checks.stream().map(CheckConstraint::name))
+        List<String> names = Streams.concat(
+                        Stream.ofNullable(keyName),
+                        listUniqueConstraintNames().stream(),
+                        checks.stream().map(CheckConstraint::name))
                 .toList();
         if (!names.contains(name) && findNotNullColumn(name).isEmpty()) {
             throw new WharfException(
@@ -361,7 +446,7 @@ final class TableBuilder {
             throw new WharfException(
                     SqlState.DUPLICATE_OBJECT,
                     "constraint \"" + newName + "\" for relation \"" + original.name() + "\" already exists");
-        } else if (name.equals(keyName)) {
+        } else if (name.equals(keyName) || listUniqueConstraintNames().contains(name)) {
             renameIndex(name, newName);
         } else if (!names.contains(name)) {
             replaceColumn(findNotNullColumn(name).orElseThrow().name(), column -> column.withNotNullName(newName));

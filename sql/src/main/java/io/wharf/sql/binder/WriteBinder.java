@@ -28,7 +28,17 @@ final class WriteBinder {
             Write.RepeatPolicy repeatPolicy,
             BoundQuery query,
             @Nullable WriteKeys keys,
-            boolean replacesKeys) {}
+            boolean replacesKeys,
+            List<String> arbiterNames) {
+        Operation(
+                Write.Kind kind,
+                Write.RepeatPolicy repeatPolicy,
+                BoundQuery query,
+                @Nullable WriteKeys keys,
+                boolean replacesKeys) {
+            this(kind, repeatPolicy, query, keys, replacesKeys, List.of());
+        }
+    }
 
     private WriteBinder() {}
 
@@ -94,7 +104,8 @@ final class WriteBinder {
                 operation.repeatPolicy(),
                 returning,
                 operation.keys(),
-                operation.replacesKeys());
+                operation.replacesKeys(),
+                operation.arbiterNames());
     }
 
     /** Binds {@code update}, which stands for a DELETE if {@code deletes}. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param returning empty if there is no RETURNING clause
  * @param keys null if a change may move a row to another primary key
  * @param replacesKeys whether a change that inserts a key which the table has also deletes the row with that key
+ * @param arbiterNames the unique indexes to whose keys {@code repeatPolicy} applies. Empty stands for the primary key
  */
 public record Write(
         Kind kind,
@@ -22,14 +23,15 @@ public record Write(
         RepeatPolicy repeatPolicy,
         List<ResultColumn> returning,
         @Nullable WriteKeys keys,
-        boolean replacesKeys)
+        boolean replacesKeys,
+        List<String> arbiterNames)
         implements Command {
     public static final int DELETED_ADDRESS_INDEX = 0;
     public static final int INSERTS_ROW_INDEX = 1;
     public static final int FIRST_COLUMN_INDEX = 2;
 
     public Write withChanges(Plan newChanges) {
-        return new Write(kind, table, newChanges, repeatPolicy, returning, keys, replacesKeys);
+        return new Write(kind, table, newChanges, repeatPolicy, returning, keys, replacesKeys, arbiterNames);
     }
 
     public enum Kind {

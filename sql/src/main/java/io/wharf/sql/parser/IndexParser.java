@@ -16,7 +16,7 @@ final class IndexParser {
         this.queries = queries;
     }
 
-    SchemaSyntax parseCreate() {
+    SchemaSyntax parseCreate(boolean unique) {
         tokens.accept("concurrently");
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         String name = ifNotExists || !tokens.isAt("on") ? tokens.parseName() : null;
@@ -26,7 +26,8 @@ final class IndexParser {
         List<SchemaSyntax.IndexKey> keys = tokens.parseParenthesizedList(this::parseKey);
         List<Identifier> includedNames =
                 tokens.accept("include") ? tokens.parseParenthesizedList(tokens::parseIdentifier) : List.of();
-        tokens.rejectFeature("this clause of CREATE INDEX", "nulls", "with", "tablespace");
+        boolean nullsNotDistinct = parseNullsNotDistinct(tokens);
+        tokens.rejectFeature("this clause of CREATE INDEX", "with", "tablespace");
         return new SchemaSyntax.CreateIndex(
                 name,
                 ifNotExists,
@@ -34,7 +35,13 @@ final class IndexParser {
                 method,
                 keys,
                 includedNames,
-                tokens.accept("where") ? parseExpression() : null);
+                tokens.accept("where") ? parseExpression() : null,
+                unique,
+                unique && nullsNotDistinct);
+    }
+
+    static boolean parseNullsNotDistinct(TokenStream tokens) {
+        return !tokens.accept("nulls", "distinct") && tokens.accept("nulls", "not", "distinct");
     }
 
     private SchemaSyntax.SourceExpression parseExpression() {

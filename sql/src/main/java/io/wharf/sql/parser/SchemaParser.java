@@ -22,7 +22,7 @@ final class SchemaParser {
             access aggregate cast collation constraint conversion database default domain event extension foreign
             function group index language large materialized operator owned policy procedural procedure publication
             recursive role routine rule schema sequence server statistics subscription system tablespace text transform
-            trigger trusted type unique user""");
+            trigger trusted type user""");
 
     private static final Map<String, Set<String>> IMPLIED_DATABASE_OPTIONS = Map.of(
             "encoding", Set.of("utf8", "utf-8", "default"), "template", Set.of("template0", "template1", "default"));
@@ -50,8 +50,9 @@ final class SchemaParser {
             tokens.rejectFeature("CREATE SCHEMA with an owner or with elements", "authorization", "create", "grant");
             return new SchemaSyntax.CreateSchema(name, ifNotExists);
         }
-        if (tokens.accept("index")) {
-            return new IndexParser(tokens, queries).parseCreate();
+        boolean unique = tokens.accept("unique", "index");
+        if (unique || tokens.accept("index")) {
+            return new IndexParser(tokens, queries).parseCreate(unique);
         }
         boolean orReplace = tokens.accept("or", "replace");
         if (tokens.acceptAny("global", "local") && !tokens.isAt("temporary") && !tokens.isAt("temp")) {
@@ -101,8 +102,7 @@ final class SchemaParser {
         if (!tokens.peek().matchesAny(UNSUPPORTED_OBJECTS)) {
             return tokens.createSyntaxError();
         }
-        String object =
-                tokens.peek().text() + (tokens.isAt("materialized") ? " view" : tokens.isAt("unique") ? " index" : "");
+        String object = tokens.peek().text() + (tokens.isAt("materialized") ? " view" : "");
         return tokens.createUnsupported(verb + " " + object.toUpperCase(Locale.ROOT));
     }
 

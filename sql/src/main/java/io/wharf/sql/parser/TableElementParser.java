@@ -70,7 +70,7 @@ final class TableElementParser {
     /** Returns the constraint's name, or null if it has none. */
     private @Nullable String parseConstraintPrefix() {
         String name = tokens.accept("constraint") ? tokens.parseName() : null;
-        tokens.rejectFeature("a UNIQUE constraint", "unique");
+
         tokens.rejectFeature("a FOREIGN KEY constraint", "foreign", "references");
         tokens.rejectFeature("an exclusion constraint", "exclude");
         return name;
@@ -99,7 +99,7 @@ final class TableElementParser {
         tokens.accept("not", "deferrable");
         tokens.accept("initially", "immediate");
         tokens.rejectFeature("a deferrable constraint", "deferrable", "initially");
-        tokens.rejectFeature("an index parameter of a primary key", "include", "with", "using");
+        tokens.rejectFeature("this index parameter of a constraint", "include", "with", "using");
     }
 
     private SchemaSyntax.TableElement parseTableConstraint() {
@@ -108,16 +108,32 @@ final class TableElementParser {
         if (tokens.accept("check")) {
             return parseCheck(name);
         }
+        if (tokens.accept("unique", "using", "index")) {
+            SchemaSyntax.UniqueUsingIndex constraint = new SchemaSyntax.UniqueUsingIndex(name, tokens.parseName());
+            parseConstraintSuffix();
+            return constraint;
+        } else if (tokens.accept("unique")) {
+            boolean nullsNotDistinct = IndexParser.parseNullsNotDistinct(tokens);
+            List<Identifier> columnNames = parseKeyColumns();
+            List<Identifier> includedNames =
+                    tokens.accept("include") ? tokens.parseParenthesizedList(tokens::parseIdentifier) : List.of();
+            parseConstraintSuffix();
+            return new SchemaSyntax.UniqueElement(name, columnNames, includedNames, nullsNotDistinct, offset);
+        }
         tokens.rejectFeature("NOT NULL as a table constraint", "not");
         tokens.expect("primary", "key");
         tokens.rejectFeature("PRIMARY KEY USING INDEX", "using");
-        List<Identifier> columnNames = tokens.parseParenthesizedList(() -> {
+        List<Identifier> columnNames = parseKeyColumns();
+        parseConstraintSuffix();
+        return new SchemaSyntax.PrimaryKeyElement(name, columnNames, offset);
+    }
+
+    private List<Identifier> parseKeyColumns() {
+        return tokens.parseParenthesizedList(() -> {
             Identifier column = tokens.parseIdentifier();
             tokens.rejectFeature("WITHOUT OVERLAPS", "without");
             return column;
         });
-        parseConstraintSuffix();
-        return new SchemaSyntax.PrimaryKeyElement(name, columnNames, offset);
     }
 
     private SchemaSyntax.ColumnElement parseColumn() {
@@ -133,6 +149,7 @@ final class TableElementParser {
         boolean nullable = false;
         boolean hasAsciiCollation = false;
         SchemaSyntax.PrimaryKeyElement primaryKey = null;
+        List<SchemaSyntax.UniqueElement> uniqueConstraints = new ArrayList<>();
         SchemaSyntax.SourceExpression defaultClause = null;
         while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
             int offset = tokens.getOffset();
@@ -145,6 +162,10 @@ final class TableElementParser {
                 rejectConstraintOptions();
                 notNull = true;
                 notNullName = notNullName == null ? constraintName : notNullName;
+            } else if (tokens.accept("unique")) {
+                uniqueConstraints.add(new SchemaSyntax.UniqueElement(
+                        constraintName, List.of(name), List.of(), IndexParser.parseNullsNotDistinct(tokens), offset));
+                parseConstraintSuffix();
             } else if (tokens.accept("null")) {
                 nullable = true;
             } else if (tokens.accept("collate")) {
@@ -182,6 +203,7 @@ final class TableElementParser {
                 notNull || identity != null,
                 notNullName,
                 primaryKey,
+                uniqueConstraints,
                 defaultClause,
                 identity,
                 checks);

@@ -117,32 +117,32 @@ final class WriteParser {
         int offset = tokens.getOffset();
         tokens.expect("on", "conflict");
         String constraintName = tokens.accept("on", "constraint") ? tokens.parseName() : null;
-        List<Identifier> columnNames = constraintName == null && tokens.isAt("(")
-                ? tokens.parseParenthesizedList(this::parseConflictColumn)
+        List<ExpressionSyntax> keys = constraintName == null && tokens.isAt("(")
+                ? tokens.parseParenthesizedList(this::parseConflictKey)
                 : List.of();
-        tokens.rejectFeature("an index predicate in ON CONFLICT", "where");
+        ExpressionSyntax predicate = keys.isEmpty() ? null : parseWhere();
         tokens.expect("do");
         if (tokens.accept("nothing")) {
-            return new WriteSyntax.OnConflict(columnNames, constraintName, List.of(), null);
+            return new WriteSyntax.OnConflict(keys, predicate, constraintName, List.of(), null);
         }
         tokens.expect("update");
-        if (constraintName == null && columnNames.isEmpty()) {
+        if (constraintName == null && keys.isEmpty()) {
             throw tokens.createError(
                             SqlState.SYNTAX_ERROR,
                             "ON CONFLICT DO UPDATE requires inference specification or constraint name",
                             offset)
                     .withHint("For example, ON CONFLICT (column_name).");
         }
-        return new WriteSyntax.OnConflict(columnNames, constraintName, parseSetClauses(), parseWhere());
+        return new WriteSyntax.OnConflict(keys, predicate, constraintName, parseSetClauses(), parseWhere());
     }
 
-    private Identifier parseConflictColumn() {
-        if (tokens.isAt("(")
-                || tokens.peek(1).matches("(")
-                || (tokens.peek().isIdentifier() && tokens.peek(1).isLabel())) {
-            throw tokens.createUnsupported("an expression, collation or operator class in the target of ON CONFLICT");
+    private ExpressionSyntax parseConflictKey() {
+        boolean hasCollation = tokens.peek(1).matches("collate");
+        ExpressionSyntax key = expressions.parseExpression();
+        if (hasCollation || tokens.peek().isLabel()) {
+            throw tokens.createUnsupported("a collation or operator class in the target of ON CONFLICT");
         }
-        return tokens.parseIdentifier();
+        return key;
     }
 
     private List<SetClause> parseSetClauses() {

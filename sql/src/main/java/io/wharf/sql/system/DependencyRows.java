@@ -97,7 +97,14 @@ final class DependencyRows {
 
     private void addIndex(TableDefinition table, IndexDefinition index) {
         ObjectAddress address = new ObjectAddress("pg_class", oids.getIndexOid(table, index), 0);
-        index.columnIds().forEach(id -> addRow(address, getColumnAddress(table, id), AUTOMATIC));
+        boolean isConstraint = index.kind() == IndexDefinition.Kind.UNIQUE_CONSTRAINT;
+        ObjectAddress owner = isConstraint
+                ? new ObjectAddress("pg_constraint", oids.getUniqueConstraintOid(table, index), 0)
+                : address;
+        if (isConstraint) {
+            addRow(address, owner, INTERNAL);
+        }
+        index.columnIds().forEach(id -> addRow(owner, getColumnAddress(table, id), AUTOMATIC));
     }
 
     private void addPrimaryKey(TableDefinition table) {

@@ -14,18 +14,6 @@ import java.util.stream.Stream;
 
 /** Describes the keys and included columns of {@code index}, an index of {@code table}, as the catalogs show them. */
 public record IndexColumns(TableDefinition table, IndexDefinition index) {
-    /** Describes the index that stands for the primary key of {@code table}. */
-    static IndexColumns describePrimaryKey(TableDefinition table) {
-        List<Integer> columnIds = table.primaryKey().stream()
-                .map(position -> table.columns().get(position).id())
-                .toList();
-        List<IndexDefinition.Key> keys = columnIds.stream()
-                .map(id -> new IndexDefinition.Key(id, null, "", false, false))
-                .toList();
-        return new IndexColumns(
-                table, new IndexDefinition(table.getPrimaryKeyName(), "btree", keys, List.of(), null, columnIds));
-    }
-
     /** Returns the keys, then the included columns. An expression is named like a result column, and has the type text. */
     public List<ColumnDefinition> listColumns() {
         return Stream.concat(
@@ -64,13 +52,24 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
 
     /** Returns the part of CREATE INDEX from USING on. */
     String formatClauses() {
-        return "USING " + index.method() + " " + formatKeys()
-                + (index.includedColumnIds().isEmpty()
-                        ? ""
-                        : index.includedColumnIds().stream()
-                                .map(this::quoteColumn)
-                                .collect(Collectors.joining(", ", " INCLUDE (", ")")))
+        return "USING " + index.method() + " " + formatKeys() + formatIncludedColumns() + formatNullTreatment()
                 + (index.predicateSql() == null ? "" : " WHERE (" + index.predicateSql() + ")");
+    }
+
+    String formatUniqueConstraint() {
+        return "UNIQUE" + formatNullTreatment() + " " + formatKeys() + formatIncludedColumns();
+    }
+
+    private String formatNullTreatment() {
+        return index.nullsNotDistinct() ? " NULLS NOT DISTINCT" : "";
+    }
+
+    private String formatIncludedColumns() {
+        return index.includedColumnIds().isEmpty()
+                ? ""
+                : index.includedColumnIds().stream()
+                        .map(this::quoteColumn)
+                        .collect(Collectors.joining(", ", " INCLUDE (", ")"));
     }
 
     private ColumnDefinition describeKey(IndexDefinition.Key key) {

@@ -134,6 +134,10 @@ public final class ObjectIdentifiers {
         return getPartOid(table, "index " + index.name());
     }
 
+    long getUniqueConstraintOid(TableDefinition table, IndexDefinition index) {
+        return getPartOid(table, "unique " + index.name());
+    }
+
     long getCheckOid(TableDefinition table, CheckConstraint check) {
         return getPartOid(table, "check " + check.name());
     }

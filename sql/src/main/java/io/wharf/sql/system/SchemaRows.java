@@ -245,9 +245,7 @@ final class SchemaRows {
                     table.findIdentity(column).ifPresent(identity -> addSequence(table, column, identity));
                 }
                 table.checks().forEach(check -> addCheck(table, check));
-                table.indexes()
-                        .forEach(index ->
-                                addIndex(new IndexColumns(table, index), oids.getIndexOid(table, index), false));
+                table.indexes().forEach(index -> addSecondaryIndex(table, index));
                 if (!table.primaryKey().isEmpty()) {
                     addPrimaryKey(table);
                 }
@@ -349,8 +347,8 @@ final class SchemaRows {
 
     private void addPrimaryKey(TableDefinition table) {
         long indexOid = oids.getPrimaryIndexOid(table);
-        IndexColumns columns = IndexColumns.describePrimaryKey(table);
-        addIndex(columns, indexOid, true);
+        IndexColumns columns = new IndexColumns(table, table.describePrimaryKey());
+        addIndex(columns, indexOid);
         addConstraint(
                         table,
                         oids.getPrimaryKeyOid(table),
@@ -367,13 +365,35 @@ final class SchemaRows {
                         true));
     }
 
-    private void addIndex(IndexColumns description, long oid, boolean isPrimary) {
+    private void addSecondaryIndex(TableDefinition table, IndexDefinition index) {
+        long indexOid = oids.getIndexOid(table, index);
+        IndexColumns columns = new IndexColumns(table, index);
+        addIndex(columns, indexOid);
+        if (index.kind() == IndexDefinition.Kind.UNIQUE_CONSTRAINT) {
+            addConstraint(
+                            table,
+                            oids.getUniqueConstraintOid(table, index),
+                            index.name(),
+                            columns.formatUniqueConstraint())
+                    .putAll(Map.of(
+                            "contype",
+                            "u",
+                            "conindid",
+                            indexOid,
+                            "conkey",
+                            columns.listColumnNumbers().subList(0, index.keys().size()),
+                            "connoinherit",
+                            true));
+        }
+    }
+
+    private void addIndex(IndexColumns description, long oid) {
         TableDefinition table = description.table();
         IndexDefinition index = description.index();
         List<ColumnDefinition> columns = description.listColumns();
         String definition = "CREATE %sINDEX %s ON %s %s"
                 .formatted(
-                        isPrimary ? "UNIQUE " : "",
+                        index.isUnique() ? "UNIQUE " : "",
                         Keywords.quoteIdentifier(index.name()),
                         qualifyName(table, table.name()),
                         description.formatClauses());
@@ -401,9 +421,9 @@ final class SchemaRows {
                         "indnkeyatts",
                         keyCount,
                         "indisunique",
-                        isPrimary,
+                        index.isUnique(),
                         "indisprimary",
-                        isPrimary,
+                        index.kind() == IndexDefinition.Kind.PRIMARY_KEY,
                         "indkey",
                         description.listColumnNumbers(),
                         "indclass",
@@ -417,6 +437,7 @@ final class SchemaRows {
                                 .limit(keyCount)
                                 .map(column -> TypeRows.getCollationOid(column.type()))
                                 .toList()));
+        row.put("indnullsnotdistinct", index.nullsNotDistinct());
         Optional.ofNullable(index.predicateSql()).ifPresent(sql -> row.put("indpred", "(" + sql + ")"));
         index.keys().stream()
                 .map(IndexDefinition.Key::expressionSql)

@@ -126,9 +126,10 @@ WHERE relkind IN ('r', 'v')
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
        current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-       (CASE contype WHEN 'p' THEN 'PRIMARY KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
+       (CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END)::varchar AS constraint_type,
        'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced,
-       NULL::varchar AS nulls_distinct
+       (CASE WHEN contype <> 'u' THEN NULL WHEN conindid IN (SELECT indexrelid FROM pg_index WHERE indnullsnotdistinct) THEN 'NO'
+             ELSE 'YES' END)::varchar AS nulls_distinct
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 WHERE c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT may_write);
 
@@ -138,7 +139,7 @@ SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, c
        array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_attribute ON attrelid = conrelid
-WHERE contype = 'p' AND attnum = ANY (conkey)
+WHERE contype IN ('p', 'u') AND attnum = ANY (conkey)
   AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.constraint_column_usage AS

@@ -39,7 +39,6 @@ class RefusalTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            CREATE TABLE u (a int UNIQUE) | UNIQUE
             ALTER TABLE t ADD CHECK (a > 0) | CHECK
             CREATE TABLE u (a int REFERENCES t) | FOREIGN KEY
             CREATE TABLE u (a int, CONSTRAINT c FOREIGN KEY (a) REFERENCES t) | FOREIGN KEY
@@ -50,9 +49,7 @@ class RefusalTest {
             CREATE TABLE u (a text COLLATE "en_US") | en_US
             CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning
             CREATE TEMP TABLE u (a int) ON COMMIT DELETE ROWS | ON COMMIT
-            CREATE UNIQUE INDEX ON t (b) | CREATE UNIQUE INDEX
             CREATE MATERIALIZED VIEW m AS SELECT 1 | MATERIALIZED VIEW
-            ALTER TABLE t ADD UNIQUE (b) | UNIQUE
             ALTER TABLE t ADD c float8 DEFAULT random() | not a constant
             CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf

@@ -139,6 +139,9 @@ public final class DefinitionEncoding {
                 .addAllIncludedColumnIds(index.includedColumnIds())
                 .addAllColumnIds(index.columnIds());
         Optional.ofNullable(index.predicateSql()).ifPresent(builder::setPredicateSql);
+        if (index.isUnique()) {
+            builder.setKind(index.kind().name()).setNullsNotDistinct(index.nullsNotDistinct());
+        }
         for (IndexDefinition.Key key : index.keys()) {
             RelationRecord.IndexKey.Builder keyBuilder = builder.addKeysBuilder()
                     .setColumnId(key.columnId())
@@ -163,7 +166,9 @@ public final class DefinitionEncoding {
                         .toList(),
                 List.copyOf(index.getIncludedColumnIdsList()),
                 index.hasPredicateSql() ? index.getPredicateSql() : null,
-                List.copyOf(index.getColumnIdsList()));
+                List.copyOf(index.getColumnIdsList()),
+                index.hasKind() ? IndexDefinition.Kind.valueOf(index.getKind()) : IndexDefinition.Kind.PLAIN,
+                index.getNullsNotDistinct());
     }
 
     private static Identity decodeIdentity(RelationRecord.Identity identity) {

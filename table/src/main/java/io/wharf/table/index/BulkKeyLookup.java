@@ -34,7 +34,7 @@ public final class BulkKeyLookup {
         TableState table = state.getTableState(tableId);
         List<RowBatch> keys = keyList.getBatches();
         int keyCount = keyList.getRowCount();
-        if (keyCount < MIN_MERGED_KEY_COUNT) {
+        if (keyCount < MIN_MERGED_KEY_COUNT || PrimaryKeyRuns.findIndexForBulkSearch(table, keyCount) != null) {
             return table.findKeys(RowBatch.concatenate(ColumnLists.listColumnTypes(table.getKeyColumns()), keys));
         }
         TableStorage storage = state.getStorage();

@@ -9,6 +9,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.run.KeyFields;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.KeyWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /** Computes the stored keys of rows. One thread uses it. */
@@ -73,7 +74,9 @@ final class EntryEncoder {
             if (writer.getLength() < KeyFields.PREFIX_BYTES) {
                 appendFields(includedVectors, row);
             }
-            writer.shortenKey();
+            writer.shortenKey(writer.getLength() >= KeyFields.PREFIX_BYTES
+                    && layout.getDefinition().isUnique()
+                    && hasNull(keyVectors, row));
             consumer.acceptKey(start + selectedIndexes[row], writer.getBytes(), writer.getLength());
         }
     }
@@ -88,5 +91,9 @@ final class EntryEncoder {
         for (ColumnVector vector : vectors) {
             writer.appendValue(vector, row);
         }
+    }
+
+    private static boolean hasNull(ColumnVector[] vectors, int row) {
+        return Arrays.stream(vectors).anyMatch(vector -> vector.isNull(row));
     }
 }

@@ -9,7 +9,6 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.IndexRecord;
-import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.UploadScope;
@@ -55,7 +54,7 @@ public final class IndexBuild {
     }
 
     /** Uploads the runs, and returns the edit that adds them. */
-    IndexEdit.Builder writeRuns() {
+    public IndexEdit.Builder writeRuns() {
         return writeRuns(
                 _ -> {},
                 Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new)::throwIfCancelled);
@@ -119,17 +118,13 @@ public final class IndexBuild {
         long rowCount = group.stream()
                 .mapToLong(source -> source.segment.getLiveRowCount())
                 .sum();
-        long sizeBytes = Math.min(
-                2 * rowCount * EntryBuffer.ENTRY_OVERHEAD_BYTES, RunBuilder.getMaxBufferBytes(scope.storage()));
-        return scope.storage().getEncodingMemory().runTask(sizeBytes, () -> {
-            RunBuilder builder = new RunBuilder(writer);
+        return RunBuilder.buildRuns(writer, rowCount, builder -> {
             for (Source source : group) {
                 RowIdSet.Builder liveIds = new RowIdSet.Builder();
                 source.segment.collectLiveIds(liveIds);
                 builder.addRows(source.segment.readLiveRows(layout.getInputColumns()), liveIds.build());
                 builder.addCoveredIds(source.firstId, source.endId);
             }
-            return builder.finishRuns();
         });
     }
 }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Determines the entries of an index. Its id is a hash of all that they depend on, so an index keeps its runs through any DDL that
@@ -37,12 +38,14 @@ public final class IndexLayout {
 
     private final IndexDefinition definition;
     private final List<ColumnDefinition> inputColumns;
+    private final List<Integer> inputIndexes;
     private final long id;
     private final Supplier<Optional<IndexCompiler.Program>> program;
 
     private IndexLayout(TableDefinition table, IndexDefinition definition) {
         this.definition = definition;
         inputColumns = definition.columnIds().stream().map(table::getColumnById).toList();
+        inputIndexes = inputColumns.stream().map(table.columns()::indexOf).toList();
         id = Hashing.sha256()
                 .hashString(describeEntries(), StandardCharsets.UTF_8)
                 .asLong();
@@ -52,9 +55,11 @@ public final class IndexLayout {
                 .filter(compiled -> compiled.getKeyTypes().stream().allMatch(KeyWriter::supportsType)));
     }
 
-    /** Returns a layout for each stored index of {@code table}. Several may have one id. */
+    /** Returns a layout for each stored index of {@code table}, the primary key first. Several may have one id. */
     public static List<IndexLayout> listNamedLayouts(TableDefinition table) {
-        return table.indexes().stream()
+        return Stream.concat(
+                        table.primaryKey().isEmpty() ? Stream.empty() : Stream.of(table.describePrimaryKey()),
+                        table.indexes().stream())
                 .filter(index -> STORED_METHODS.contains(index.method()))
                 .map(index -> new IndexLayout(table, index))
                 .toList();
@@ -80,6 +85,15 @@ public final class IndexLayout {
         return inputColumns;
     }
 
+    /** Returns {@link #getInputColumns} of {@code rows}, which has the table's columns. */
+    public RowBatch selectInput(RowBatch rows) {
+        return rows.selectColumns(inputIndexes);
+    }
+
+    public boolean isPrimaryKey() {
+        return definition.kind() == IndexDefinition.Kind.PRIMARY_KEY;
+    }
+
     /** Returns the included columns that follow the keys in each entry: those whose values an entry can restore. */
     public List<ColumnDefinition> listIncludedColumns() {
         return definition.includedColumnIds().stream()
@@ -98,9 +112,17 @@ public final class IndexLayout {
         return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES) && isStorable();
     }
 
-    IndexCompiler.Program getProgram() {
-        return program.get()
-                .orElseThrow(() -> WharfException.createUnsupported("storing index \"" + definition.name() + "\""));
+    /** Throws 0A000 unless {@link #isStorable}. */
+    public void requireStorable() {
+        if (!isStorable()) {
+            throw WharfException.createUnsupported(
+                    "a key type or an expression of unique index \"" + definition.name() + "\"");
+        }
+    }
+
+    public IndexCompiler.Program getProgram() {
+        requireStorable();
+        return program.get().orElseThrow();
     }
 
     private ColumnDefinition getInputColumn(int columnId) {
@@ -109,7 +131,8 @@ public final class IndexLayout {
 
     /** Part of the stored format: another text makes every index lose its runs. */
     private String describeEntries() {
-        StringBuilder text = new StringBuilder();
+        StringBuilder text = new StringBuilder(isPrimaryKey() ? "primary" : definition.isUnique() ? "unique" : "");
+        text.append(definition.nullsNotDistinct() ? " nulls not distinct" : "");
         for (IndexDefinition.Key key : definition.keys()) {
             text.append(" key ")
                     .append(

@@ -26,13 +26,20 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
         NEWEST_FIRST
     }
 
-    /** Returns the ids of the layouts that can have runs. */
+    /** Returns the ids of the layouts that have, or should get, runs. */
     public List<Long> listLayoutIds() {
         return getTable().getIndexes().indexes().stream()
-                .map(StoredIndex::layout)
-                .filter(layout -> layout.isWritable(state.getStorage()))
-                .map(IndexLayout::getId)
+                .filter(this::isMaintained)
+                .map(index -> index.layout().getId())
                 .toList();
+    }
+
+    private boolean isMaintained(StoredIndex index) {
+        return (!index.layout().isPrimaryKey()
+                        || !index.isEmpty()
+                        || PrimaryKeyRuns.areWorthBuilding(
+                                state.getStorage(), getTable().getTree()))
+                && index.layout().isWritable(state.getStorage());
     }
 
     /** Returns the task that uploads the next step of a build or merge of the index {@code layoutId}, or empty if none is due. */
@@ -40,7 +47,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
         StoredIndex index = state.findTableState(tableId) == null
                 ? null
                 : getTable().getIndexes().findIndex(layoutId);
-        if (index == null || !index.layout().isWritable(state.getStorage())) {
+        if (index == null || !isMaintained(index)) {
             return Optional.empty();
         }
         List<TableSegment> files = index.listUncoveredFiles(getTable().getTree());
@@ -71,7 +78,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                 .map(segment -> getTable().getSegmentOfAddress(segment.data().getFirstRowId()))
                 .toList();
         return getTable().getIndexes().indexes().stream()
-                .filter(index -> !chunks.isEmpty() && index.layout().isWritable(state.getStorage()))
+                .filter(index -> !chunks.isEmpty() && isMaintained(index))
                 .map(index -> new IndexBuild(state.getUploadScope(), getTable(), index.layout(), chunks))
                 .toList();
     }

@@ -41,6 +41,11 @@ public final class IndexReader {
                         .intersects(Range.closedOpen(segment.getFirstRowId(), segment.getEndRowId())));
     }
 
+    /** Returns whether an index of {@code table} covers some rows. */
+    public static boolean hasRuns(TableSnapshot table) {
+        return table instanceof TableState state && state.getIndexes().hasContent();
+    }
+
     /** Returns null unless the table {@code tableId} has an index with {@code layoutId} that covers some rows. */
     public static @Nullable IndexReader tryOpenIndex(DatabaseSnapshot snapshot, long tableId, long layoutId) {
         if (!(snapshot instanceof DatabaseState state)) {
@@ -62,7 +67,7 @@ public final class IndexReader {
     public @Nullable EntryBuffer findRows(List<KeySpan> spans, long maxEntryCount) {
         EntryBuffer rows = new EntryBuffer();
         RunSearch search = new RunSearch(storage, spans, maxEntryCount, (_, entry) -> addLiveRow(entry, rows));
-        return storage.getLookupAdmission().callRead(() -> search.searchRuns(index.runs())) ? rows : null;
+        return search.searchRuns(index.runs(), null) ? rows : null;
     }
 
     /** Opens a scan of {@code spans}, one after another, in the order of the first {@code fieldCount} fields. */

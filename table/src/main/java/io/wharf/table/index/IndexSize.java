@@ -11,7 +11,10 @@ public record IndexSize(String indexName, long runCount, long entryCount, long s
     public static List<IndexSize> measureIndexes(TableSnapshot snapshot) {
         TableState table = (TableState) snapshot;
         return IndexLayout.listNamedLayouts(table.getDefinition()).stream()
-                .filter(IndexLayout::isStorable)
+                .filter(layout -> layout.isPrimaryKey()
+                        ? !Objects.requireNonNull(table.getIndexes().findPrimaryIndex())
+                                .isEmpty()
+                        : layout.isStorable())
                 .map(layout -> measureIndex(table, layout))
                 .toList();
     }

@@ -39,10 +39,7 @@ final class MergePolicy {
         if (inputCount > 0) {
             merges.add(new RunMerge(candidates.subList(0, inputCount), null));
         }
-        return merges.stream()
-                .min(Comparator.comparingLong(merge -> merge.inputs().stream()
-                        .mapToLong(IndexRun::getEntryCount)
-                        .sum()));
+        return merges.stream().min(Comparator.comparingLong(RunMerge::countEntries));
     }
 
     private static int countMergeableRuns(List<IndexRun> ascendingRuns) {

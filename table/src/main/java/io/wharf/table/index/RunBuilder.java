@@ -1,6 +1,5 @@
 package io.wharf.table.index;
 
-import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.TableStorage;
@@ -9,7 +8,6 @@ import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.write.UploadScope;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Sorts the entries of rows into new runs, each of which fits a bounded buffer. One thread uses it. */
@@ -22,40 +20,35 @@ public final class RunBuilder {
     private final IndexRecord.Builder content;
     private EntryBuffer buffer = new EntryBuffer();
 
-    RunBuilder(RunWriter writer) {
+    private RunBuilder(RunWriter writer) {
         this.writer = writer;
         encoder = new EntryEncoder(writer.layout());
         maxBufferBytes = getMaxBufferBytes(writer.scope().storage());
         content = IndexRecord.newBuilder().setLayoutId(writer.layout().getId());
     }
 
-    static long getMaxBufferBytes(TableStorage storage) {
+    private static long getMaxBufferBytes(TableStorage storage) {
         return Math.min(MAX_BUFFER_BYTES, storage.getOptions().writeBufferBytes() / 2);
     }
 
-    /** Returns the runs of a new file, whose rows are {@code batches} of {@code table}. Their ids are positions in the file. */
-    public static IndexRecord indexFile(
-            UploadScope scope,
-            TableDefinition table,
-            IndexLayout layout,
-            List<RowBatch> batches,
-            Consumer<String> uploadListener) {
-        List<Integer> inputIndexes =
-                layout.getInputColumns().stream().map(table.columns()::indexOf).toList();
-        List<RowBatch> inputs =
-                batches.stream().map(batch -> batch.selectColumns(inputIndexes)).toList();
-        long sizeBytes = inputs.stream()
-                .mapToLong(input -> input.getSizeBytes() + (long) EntryBuffer.ENTRY_OVERHEAD_BYTES * input.rowCount())
-                .sum();
-        return scope.storage()
-                .getEncodingMemory()
-                .runTask(Math.min(sizeBytes, getMaxBufferBytes(scope.storage())), () -> {
-                    RunBuilder builder = new RunBuilder(new RunWriter(scope, layout, uploadListener));
-                    int rowCount = inputs.stream().mapToInt(RowBatch::rowCount).sum();
-                    builder.addRows(RowStream.of(inputs), RowIdSet.createRange(0, rowCount));
-                    builder.addCoveredIds(0, rowCount);
+    /** Returns the runs of the {@code rowCount} rows that {@code addRows} adds, after waiting for the memory of their buffer. */
+    static IndexRecord buildRuns(RunWriter writer, long rowCount, Consumer<RunBuilder> addRows) {
+        TableStorage storage = writer.scope().storage();
+        return storage.getEncodingMemory()
+                .runTask(Math.min(2 * rowCount * EntryBuffer.ENTRY_OVERHEAD_BYTES, getMaxBufferBytes(storage)), () -> {
+                    RunBuilder builder = new RunBuilder(writer);
+                    addRows.accept(builder);
                     return builder.finishRuns();
                 });
+    }
+
+    /** Returns the runs of an uncommitted file, whose ids are positions. {@code input} has {@link IndexLayout#getInputColumns}. */
+    public static IndexRecord indexFile(
+            UploadScope scope, IndexLayout layout, RowStream input, int rowCount, Consumer<String> uploadListener) {
+        return buildRuns(new RunWriter(scope, layout, uploadListener), rowCount, builder -> {
+            builder.addRows(input, RowIdSet.createRange(0, rowCount));
+            builder.addCoveredIds(0, rowCount);
+        });
     }
 
     /** Adds and closes {@code rows}, which have {@link IndexLayout#getInputColumns}. {@code rowIds} are above all earlier ones. */
@@ -80,7 +73,7 @@ public final class RunBuilder {
         content.addCoveredIdBounds(firstId).addCoveredIdBounds(endId);
     }
 
-    IndexRecord finishRuns() {
+    private IndexRecord finishRuns() {
         writeRun();
         return content.build();
     }
@@ -88,7 +81,7 @@ public final class RunBuilder {
     private void writeRun() {
         if (buffer.size() > 0) {
             IndexRunRecord.Builder run = RunWriter.startRun();
-            writer.writeParts(buffer.sortEntries(), Integer.MAX_VALUE, run);
+            writer.writeParts(buffer.sortEntries(), buffer.size(), Integer.MAX_VALUE, run);
             content.addRuns(run);
             buffer = new EntryBuffer();
         }

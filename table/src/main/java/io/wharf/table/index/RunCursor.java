@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor extends EntryCursor {
     private static final int MAX_READ_LEAF_COUNT = 16;
 
+    /** Bounds the leaves that the cursors of one pass hold together. */
+    private static final int MAX_PASS_LEAF_COUNT = 1024;
+
     private final TableStorage storage;
     private final IndexRun run;
     private final KeySpan span;
     private final boolean descending;
     private final boolean isSequential;
+    private final int maxReadLeafCount;
     private final Queue<LeafCursor> fetchedLeaves = new ArrayDeque<>();
     private int remainingPartCount;
     private int partIndex;
@@ -31,7 +35,14 @@ final class RunCursor extends EntryCursor {
     private int readLeafCount;
     private @Nullable EntryCursor leaf;
 
-    private RunCursor(TableStorage storage, IndexRun run, KeySpan span, boolean descending, boolean isSequential) {
+    private RunCursor(
+            TableStorage storage,
+            IndexRun run,
+            KeySpan span,
+            boolean descending,
+            boolean isSequential,
+            int maxReadLeafCount) {
+        this.maxReadLeafCount = maxReadLeafCount;
         this.storage = storage;
         this.run = run;
         this.span = span;
@@ -39,17 +50,25 @@ final class RunCursor extends EntryCursor {
         this.isSequential = isSequential;
         remainingPartCount = run.findEndPart(span) - run.findFirstPart(span);
         partIndex = descending ? run.findEndPart(span) : run.findFirstPart(span) - 1;
-        readLeafCount = isSequential ? MAX_READ_LEAF_COUNT : 1;
+        readLeafCount = isSequential ? maxReadLeafCount : 1;
     }
 
     /** Opens a cursor for a query, which is likely to stop early. */
     static RunCursor openForQuery(TableStorage storage, IndexRun run, KeySpan span, boolean descending) {
-        return new RunCursor(storage, run, span, descending, false);
+        return new RunCursor(storage, run, span, descending, false, MAX_READ_LEAF_COUNT);
     }
 
-    /** Opens an ascending cursor for one pass, which bypasses the cache. */
-    static RunCursor openForPass(TableStorage storage, IndexRun run, KeySpan span) {
-        return new RunCursor(storage, run, span, false, true);
+    /** Opens ascending cursors for one pass, which bypasses the cache. */
+    static List<RunCursor> openForPass(TableStorage storage, List<IndexRun> runs, KeySpan span) {
+        return runs.stream()
+                .map(run -> new RunCursor(
+                        storage,
+                        run,
+                        span,
+                        false,
+                        true,
+                        Math.clamp(MAX_PASS_LEAF_COUNT / runs.size(), 1, MAX_READ_LEAF_COUNT)))
+                .toList();
     }
 
     /** Moves {@code cursors} to their first entries in parallel, and merges them. */
@@ -120,6 +139,6 @@ final class RunCursor extends EntryCursor {
                 isSequential));
         nextLeafIndex += step * leafCount;
         remainingLeafCount -= leafCount;
-        readLeafCount = Math.min(2 * readLeafCount, MAX_READ_LEAF_COUNT);
+        readLeafCount = Math.min(2 * readLeafCount, maxReadLeafCount);
     }
 }

@@ -29,16 +29,18 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
                 : output.getParts().getLast().getDescriptor();
         KeySpan span = new KeySpan(lastPart.getLastKey().toByteArray(), KeySpan.ALL.end());
         long lastRowId = lastPart.getLastRowId() + lastPart.getRowIdOffset();
-        List<RunCursor> cursors = inputs.stream()
-                .map(input -> RunCursor.openForPass(storage, input, span))
-                .toList();
+        List<RunCursor> cursors = RunCursor.openForPass(storage, inputs, span);
         EntryCursor entries = RunCursor.mergeCursors(storage, cursors, false)
                 .filterEntries(entry -> (entry.getRowId() > lastRowId || entry.compareKey(span.start()) > 0)
                         && tree.findLiveAddress(entry.getRowId()) != TableSnapshot.ABSENT);
         IndexRunRecord.Builder continuation = output == null
                 ? RunWriter.startRun()
                 : IndexRunRecord.newBuilder().setId(output.getId()).setFirstPartNumber(output.getEndPartNumber());
-        writer.writeParts(entries, MAX_STEP_PART_COUNT, continuation);
+        writer.writeParts(
+                entries,
+                countEntries() + (output == null ? 0 : output.getEntryCount()),
+                MAX_STEP_PART_COUNT,
+                continuation);
         IndexEdit.Builder edit = IndexEdit.newBuilder();
         for (int index = 0; index < inputs.size(); index++) {
             IndexRun input = inputs.get(index);
@@ -53,5 +55,10 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
         }
         return edit.setAdditions(
                 IndexRecord.newBuilder().setLayoutId(writer.layout().getId()).addRuns(continuation));
+    }
+
+    /** Returns the number of entries that remain to be merged. */
+    long countEntries() {
+        return inputs.stream().mapToLong(IndexRun::getEntryCount).sum();
     }
 }

@@ -8,6 +8,7 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.LeafCursor;
 import io.wharf.table.run.PartDirectory;
+import io.wharf.table.run.PartFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,9 @@ final class RunPart {
     private final IndexPart descriptor;
     private final byte[] firstKey;
     private final byte[] lastKey;
+
+    /** Guarded by this. */
+    private long unfilteredReadBytes;
 
     RunPart(IndexPart descriptor) {
         firstKey = descriptor.getFirstKey().toByteArray();
@@ -62,5 +66,20 @@ final class RunPart {
         return leaves.stream()
                 .map(leaf -> new LeafCursor(leaf, descriptor.getRowIdOffset()))
                 .toList();
+    }
+
+    /** Counts the reads of {@code leafCount} leaves. Returns true, and starts again, once they reach {@code limitBytes}. */
+    synchronized boolean countUnfilteredReads(int leafCount, long limitBytes) {
+        unfilteredReadBytes += (long) leafCount * PartDirectory.LEAF_BYTES;
+        boolean hasReachedLimit = unfilteredReadBytes >= limitBytes;
+        unfilteredReadBytes = hasReachedLimit ? 0 : unfilteredReadBytes;
+        return hasReachedLimit;
+    }
+
+    PartFilter readFilter(TableStorage storage) {
+        ByteRange range = new ByteRange(descriptor.getFilterOffset(), descriptor.getFilterBytes());
+        return new PartFilter(storage.getObjectReader()
+                .readRangesOnce(descriptor.getObject(), List.of(range))
+                .getFirst());
     }
 }

@@ -7,6 +7,7 @@ import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.LeafCursor;
 import io.wharf.table.run.PartDirectory;
+import io.wharf.table.run.PartFilter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Searches runs for many spans at once. It takes two round trips: one for the uncached directories, and one for the leaves. */
 final class RunSearch {
@@ -25,14 +28,22 @@ final class RunSearch {
         void acceptMatch(int spanIndex, EntryCursor entry);
     }
 
-    private record PartSearch(RunPart part, IntArrayList spanIndexes) {}
+    private record PartSearch(RunPart part, IntArrayList spanIndexes) {
+        /** Removes the keys that {@code filter} excludes, and returns whether none remains. */
+        boolean applyFilter(@Nullable PartFilter filter, IntToLongFunction getKeyHash) {
+            if (filter != null) {
+                spanIndexes.removeIf((int spanIndex) -> !filter.mayContain(getKeyHash.applyAsLong(spanIndex)));
+            }
+            return spanIndexes.isEmpty();
+        }
+    }
 
     private final TableStorage storage;
     private final List<KeySpan> spans;
     private final MatchConsumer consumer;
     private final AtomicLong remainingEntryCount;
 
-    /** {@code spans} are disjoint and ascending. */
+    /** {@code spans} ascend, and are disjoint or equal. */
     RunSearch(TableStorage storage, List<KeySpan> spans, long maxEntryCount, MatchConsumer consumer) {
         this.storage = storage;
         this.spans = spans;
@@ -40,13 +51,32 @@ final class RunSearch {
         remainingEntryCount = new AtomicLong(maxEntryCount);
     }
 
-    /** Passes the entries of {@code runs} in the spans to the consumer. Returns false, and omits some, if they are too many. */
-    boolean searchRuns(List<IndexRun> runs) {
+    /**
+     * Passes the entries of {@code runs} in the spans to the consumer. Returns false, and omits some, if they are too many.
+     *
+     * @param getKeyHash present if each span is one key of a unique index. It takes the span's index
+     */
+    boolean searchRuns(List<IndexRun> runs, @Nullable IntToLongFunction getKeyHash) {
         List<PartSearch> searches = new ArrayList<>();
         runs.forEach(run -> addSearches(run, searches));
-        return !storage.getIndexReaders()
-                .mapInParallel(searches, this::searchPart)
-                .contains(false);
+        if (getKeyHash != null) {
+            searches.removeIf(search -> search.applyFilter(storage.getKeyCache().findFilter(search.part), getKeyHash));
+        }
+        return searches.isEmpty()
+                || storage.getLookupAdmission()
+                        .callRead(() -> !storage.getIndexReaders()
+                                .mapInParallel(
+                                        searches,
+                                        search -> (getKeyHash != null && applyUncachedFilter(search, getKeyHash))
+                                                || searchPart(search))
+                                .contains(false));
+    }
+
+    /** Returns whether no key remains. */
+    private boolean applyUncachedFilter(PartSearch search, IntToLongFunction getKeyHash) {
+        KeyCache cache = storage.getKeyCache();
+        return cache.findFilter(search.part) == null
+                && search.applyFilter(cache.tryLoadFilter(storage, search.part, search.spanIndexes.size()), getKeyHash);
     }
 
     private void addSearches(IndexRun run, List<PartSearch> searches) {

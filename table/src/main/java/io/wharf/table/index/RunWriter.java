@@ -5,6 +5,7 @@ import io.wharf.table.TableStorage;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.PartFilter;
 import io.wharf.table.run.PartWriter;
 import io.wharf.table.write.UploadScope;
 import java.util.UUID;
@@ -17,18 +18,32 @@ record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadL
 
     private static final int MAX_FILES_PER_PART = 4;
 
+    // Each run adds its false positives to a search, but the large ones take nearly all of the filters' memory.
+    private static final int KEYS_PER_FILTER_BLOCK = 7;
+    private static final int LARGE_RUN_KEYS_PER_FILTER_BLOCK = 10;
+    private static final long LARGE_RUN_ENTRY_COUNT = 32_000_000;
+
     static IndexRunRecord.Builder startRun() {
         return IndexRunRecord.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
     }
 
     /** Appends up to {@code maxPartCount} parts from the ascending {@code entries} to {@code run}, and returns whether entries remain. */
     @CanIgnoreReturnValue
-    boolean writeParts(EntryCursor entries, int maxPartCount, IndexRunRecord.Builder run) {
+    boolean writeParts(EntryCursor entries, long runEntryCount, int maxPartCount, IndexRunRecord.Builder run) {
         TableStorage storage = scope.storage();
         boolean hasMoreEntries = entries.advanceEntry();
         while (hasMoreEntries && run.getPartsCount() < maxPartCount) {
             PartWriter writer = new PartWriter(
-                    entries, (long) MAX_FILES_PER_PART * storage.getOptions().fileRowCount(), MAX_PART_BYTES, null);
+                    entries,
+                    (long) MAX_FILES_PER_PART * storage.getOptions().fileRowCount(),
+                    MAX_PART_BYTES,
+                    layout.getDefinition().isUnique()
+                            ? new PartFilter.Settings(
+                                    layout.getDefinition().keys().size(),
+                                    runEntryCount < LARGE_RUN_ENTRY_COUNT
+                                            ? KEYS_PER_FILTER_BLOCK
+                                            : LARGE_RUN_KEYS_PER_FILTER_BLOCK)
+                            : null);
             ObjectReference object = storage.createObject(scope.createDataKey("index"), writer::writePart);
             uploadListener.accept(object.getKey());
             run.addParts(writer.getDescriptor().setObject(object));

@@ -25,7 +25,7 @@ public record SharedIndexes(
         TableCounters sourceCounters, Map<String, RowIdSet> rowIdsByObjectKey, TableIndexes indexes) {
     /** Returns null if {@code source} has no runs. */
     public static @Nullable SharedIndexes tryShareIndexes(TableState source) {
-        if (source.getIndexes().indexes().stream().allMatch(StoredIndex::isEmpty)) {
+        if (!source.getIndexes().hasContent()) {
             return null;
         }
         Map<String, RowIdSet> rowIdsByObjectKey = new HashMap<>();
@@ -67,10 +67,13 @@ public record SharedIndexes(
         SegmentTree tree = emptyTable.getTree();
         for (int index = 0; index < files.size(); index++) {
             SegmentRecord file = files.get(index);
+            // Runs that the transaction built for a shared file hold positions, which no offset maps to these ids.
             tree = tree.putSegment(new TableSegment(
                     new StoredFile(
                             storage,
-                            ChangeApplier.detachDescriptor(file),
+                            ChangeApplier.detachDescriptor(file).toBuilder()
+                                    .clearIndexes()
+                                    .build(),
                             sourceIds.get(index).shiftByWords(wordOffset),
                             emptyTable.getKeyColumns()),
                     TableSegment.decodeMask(file)));

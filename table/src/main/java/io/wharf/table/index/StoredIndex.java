@@ -48,6 +48,10 @@ public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRang
         return ids;
     }
 
+    public IndexRecord encodeIndex() {
+        return encodeIndex(run -> run.encodeRun(0));
+    }
+
     IndexRecord encodeIndex(Function<IndexRun, IndexRunRecord.Builder> encodeRun) {
         IndexRecord.Builder stored = IndexRecord.newBuilder().setLayoutId(layout.getId());
         runs.forEach(run -> stored.addRuns(encodeRun.apply(run)));

@@ -1,10 +1,12 @@
 package io.wharf.table.index;
 
+import com.google.common.collect.Sets;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,24 +15,76 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The indexes of one table at one version, one for each layout of its definition. */
-public record TableIndexes(List<StoredIndex> indexes) {
-    public static final TableIndexes NONE = new TableIndexes(List.of());
+/**
+ * The indexes of one table at one version, one for each layout of its definition.
+ *
+ * @param uncommittedLayoutIds in a transaction's view, the unique indexes that it has created, and whose runs its commit adds
+ */
+public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayoutIds, RecentKeys recentKeys) {
+    public static final TableIndexes NONE = new TableIndexes(List.of(), Set.of(), RecentKeys.EMPTY);
 
     /** Returns the indexes of {@code table}, with the content that they have here. */
     public TableIndexes adaptToDefinition(TableDefinition table) {
-        return new TableIndexes(IndexLayout.listLayouts(table).stream()
-                        .map(StoredIndex::createEmpty)
-                        .toList())
-                .copyContent(this);
+        return new TableIndexes(
+                IndexLayout.listLayouts(table).stream()
+                        .map(layout -> copyContent(StoredIndex.createEmpty(layout)))
+                        .toList(),
+                uncommittedLayoutIds,
+                RecentKeys.EMPTY);
     }
 
-    /** Returns these indexes, with the content of {@code source} in each one that it has too. */
-    public TableIndexes copyContent(TableIndexes source) {
-        return mapIndexes(index -> {
-            StoredIndex other = source.findIndex(index.layout().getId());
-            return other == null ? index : new StoredIndex(index.layout(), other.runs(), other.coveredIds());
-        });
+    /** Returns a transaction's indexes with the content of the newer {@code committed} ones. */
+    public TableIndexes rebaseOnto(TableIndexes committed) {
+        return mapIndexes(index -> isUncommitted(index) ? index : committed.copyContent(index));
+    }
+
+    /** Returns {@code target} with the content of this table's index of its layout, if there is one. */
+    private StoredIndex copyContent(StoredIndex target) {
+        StoredIndex source = findIndex(target.layout().getId());
+        return source == null ? target : new StoredIndex(target.layout(), source.runs(), source.coveredIds());
+    }
+
+    public TableIndexes markUncommitted(long layoutId) {
+        return new TableIndexes(
+                indexes, Sets.union(uncommittedLayoutIds, Set.of(layoutId)).immutableCopy(), recentKeys);
+    }
+
+    private boolean isUncommitted(StoredIndex index) {
+        return uncommittedLayoutIds.contains(index.layout().getId());
+    }
+
+    public List<StoredIndex> listUncommittedIndexes() {
+        return uncommittedLayoutIds.isEmpty()
+                ? List.of()
+                : indexes.stream().filter(this::isUncommitted).toList();
+    }
+
+    /** Returns the unique indexes, without the primary key. */
+    public List<StoredIndex> listUniqueIndexes() {
+        List<StoredIndex> unique = new ArrayList<>(0);
+        for (StoredIndex index : indexes) {
+            if (index.layout().getDefinition().isUnique() && !index.layout().isPrimaryKey()) {
+                unique.add(index);
+            }
+        }
+        return unique;
+    }
+
+    public @Nullable StoredIndex findPrimaryIndex() {
+        return !indexes.isEmpty() && indexes.getFirst().layout().isPrimaryKey() ? indexes.getFirst() : null;
+    }
+
+    public TableIndexes withRecentKeys(RecentKeys keys) {
+        return new TableIndexes(indexes, uncommittedLayoutIds, keys);
+    }
+
+    boolean hasContent() {
+        for (StoredIndex index : indexes) {
+            if (!index.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public TableIndexes clearContent() {
@@ -53,7 +107,7 @@ public record TableIndexes(List<StoredIndex> indexes) {
     private TableIndexes mapIndexes(UnaryOperator<StoredIndex> mapper) {
         return indexes.isEmpty()
                 ? this
-                : new TableIndexes(indexes.stream().map(mapper).toList());
+                : new TableIndexes(indexes.stream().map(mapper).toList(), uncommittedLayoutIds, recentKeys);
     }
 
     public @Nullable StoredIndex findIndex(long layoutId) {
@@ -65,14 +119,14 @@ public record TableIndexes(List<StoredIndex> indexes) {
         return null;
     }
 
-    /** Encodes the indexes that have content. */
+    /** Encodes the committed indexes that have content. */
     public List<IndexRecord> encodeContent() {
         return encodeContent(run -> run.encodeRun(0));
     }
 
     List<IndexRecord> encodeContent(Function<IndexRun, IndexRunRecord.Builder> encodeRun) {
         return indexes.stream()
-                .filter(index -> !index.isEmpty())
+                .filter(index -> !index.isEmpty() && !isUncommitted(index))
                 .map(index -> index.encodeIndex(encodeRun))
                 .toList();
     }

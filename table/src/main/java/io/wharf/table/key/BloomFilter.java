@@ -40,6 +40,19 @@ public final class BloomFilter {
                 | (secondMask & ~wordsByOffset.applyAsLong(offset + Long.BYTES));
     }
 
+    /** Returns whether the filter that fills {@code blocks} may contain {@code code}. */
+    public static boolean mayContain(ByteBuffer blocks, long code) {
+        long hash = computeHash(code);
+        return findMissingBits(
+                        blocks::getLong,
+                        0,
+                        blocks.capacity() / BLOCK_BYTES,
+                        hash,
+                        computeFirstMask(hash),
+                        computeSecondMask(hash))
+                == 0;
+    }
+
     static long computeHash(long code) {
         return HashCommon.murmurHash3(code);
     }

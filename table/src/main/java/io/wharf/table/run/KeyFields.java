@@ -6,7 +6,7 @@ import io.wharf.data.vector.VectorBuilder;
 
 /** Parses the keys of a {@link KeyWriter}. Each field starts with a tag, from which its length follows. */
 public final class KeyFields {
-    /** A key of at least this length is stored as its prefix of this length, a zero byte, and its SHA-256. */
+    /** A key of at least this length is stored as its prefix of this length, a flag byte, and its SHA-256. */
     public static final int PREFIX_BYTES = 479;
 
     public static final int MAX_KEY_BYTES = PREFIX_BYTES + 1 + 32;
@@ -54,6 +54,23 @@ public final class KeyFields {
     public static int measureIdentity(byte[] key, int keyLength, int fieldCount) {
         int length = skipFields(key, 0, keyLength, fieldCount);
         return length < PREFIX_BYTES ? length : keyLength;
+    }
+
+    public static boolean isFailure(byte[] key) {
+        return key[0] == (byte) FAILURE_TAG;
+    }
+
+    /** Returns whether one of the {@code fieldCount} keys in an entry of a unique index is NULL. */
+    public static boolean hasNull(byte[] key, int keyLength, int fieldCount) {
+        if (keyLength == MAX_KEY_BYTES) {
+            return key[PREFIX_BYTES] != 0;
+        }
+        for (int field = 0, offset = 0; field < fieldCount; field++, offset = skipFields(key, offset, keyLength, 1)) {
+            if (key[offset] == (byte) NULL_TAG) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the length of a prefix of a stored key that orders it by at most its first {@code fieldCount} fields. */

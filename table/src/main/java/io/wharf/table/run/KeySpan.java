@@ -21,7 +21,12 @@ public record KeySpan(byte[] start, byte[] end) {
         return createForPrefixes(fields, fields);
     }
 
-    /** The same for all prefixes from {@code first} to {@code last}. */
+    /** Returns the span of the stored keys that start with {@code prefix}, which is not cut. */
+    public static KeySpan createForStoredPrefix(byte[] prefix) {
+        return new KeySpan(prefix, Bytes.concat(prefix, ABOVE_ALL_TAGS));
+    }
+
+    /** Like {@link #createForPrefix}, for all prefixes from {@code first} to {@code last}. */
     public static KeySpan createForPrefixes(byte[] first, byte[] last) {
         return new KeySpan(truncateKey(first), Bytes.concat(truncateKey(last), ABOVE_ALL_TAGS));
     }

@@ -50,11 +50,11 @@ public final class KeyWriter {
     }
 
     /** Converts the key to its stored form: see {@link KeyFields#PREFIX_BYTES}. */
-    public void shortenKey() {
+    public void shortenKey(boolean flag) {
         if (length >= KeyFields.PREFIX_BYTES) {
             byte[] digest = Hashing.sha256().hashBytes(bytes, 0, length).asBytes();
             length = KeyFields.PREFIX_BYTES;
-            appendByte(0);
+            appendByte(flag ? 1 : 0);
             appendFields(digest);
         }
     }

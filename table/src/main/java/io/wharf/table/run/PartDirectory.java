@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 
 /** The footer of a part, which maps keys to leaves. Immutable. */
 public final class PartDirectory {
+    public static final int LEAF_BYTES = LeafWriter.LEAF_BYTES;
+
     /** For each leaf but the first, a string from the last key before the leaf to its first key. */
     private final EntryBuffer separators = new EntryBuffer();
 

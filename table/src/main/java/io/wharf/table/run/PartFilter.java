@@ -14,7 +14,22 @@ public final class PartFilter {
 
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-    private PartFilter() {}
+    private final ByteBuffer blocks;
+
+    /** Copies {@code content}. */
+    public PartFilter(ByteBuffer content) {
+        blocks = ByteBuffer.allocate(content.remaining())
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(content);
+    }
+
+    public int getSizeBytes() {
+        return blocks.capacity();
+    }
+
+    public boolean mayContain(long keyHash) {
+        return BloomFilter.mayContain(blocks, keyHash);
+    }
 
     public static long hashKey(byte[] key, int keyLength) {
         return HASHER.hashBytesToLong(key, 0, keyLength);

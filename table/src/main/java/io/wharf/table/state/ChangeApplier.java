@@ -14,6 +14,7 @@ import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexEdits;
 import io.wharf.table.index.SharedIndexes;
+import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
@@ -76,6 +77,11 @@ public final class ChangeApplier {
                         SqlState.DATA_CORRUPTED,
                         "commit deletes a row of table %s that is not live"
                                 .formatted(original.getDefinition().name())));
+        if (table.getDefinition().hasUniqueIndex()) {
+            TableIndexes indexes = table.getIndexes();
+            table = table.withIndexes(
+                    indexes.withRecentKeys(indexes.recentKeys().addWrite(write, table.getChangeCount())));
+        }
         table = write.hasSourceCounters() ? SharedIndexes.addSharedFiles(storage, table, write) : table;
         for (SegmentRecord file : write.getFilesList()) {
             if (file.getRowIds().isEmpty()) {

@@ -123,6 +123,12 @@ public final class ChangeValidator {
                 && !table.listSegmentsAddedSince(validated).isEmpty()) {
             return REVALIDATE;
         }
+        if (table.getDefinition().hasUniqueIndex()
+                && (write.getFilesCount() > 0 || write.getUniqueKeyHashesCount() > 0)
+                && !table.listSegmentsAddedSince(validated).isEmpty()
+                && !table.getIndexes().recentKeys().excludesKeys(write, table.getChangeCount())) {
+            return REVALIDATE;
+        }
         if (table.hasPrimaryKey() && mayFilesOverlapNewRows(table, write, validated)) {
             return REVALIDATE;
         }

@@ -109,7 +109,7 @@ public final class Checkpoint {
                 chunksByTableId.put(definition.id(), chunks);
                 relation.setCounters(table.encodeCounters());
                 relation.addAllIndexes(IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
-                if (relation.getIndexesCount() > 0) {
+                if (relation.getIndexesCount() > 0 || table.getDefinition().hasUniqueIndex()) {
                     root.setFormatVersion(FormatVersions.CHECKPOINT);
                 }
                 chunks.chunks()

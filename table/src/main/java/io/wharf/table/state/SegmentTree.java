@@ -37,7 +37,7 @@ public final class SegmentTree {
         return new SegmentTree(createNode(segments, priorities, 0, segments.size()));
     }
 
-    long getRowCount() {
+    public long getRowCount() {
         return getRowCount(root);
     }
 

@@ -14,6 +14,8 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.PrimaryKeyRuns;
+import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
@@ -137,10 +139,11 @@ public final class TableState implements TableSnapshot {
 
     @Override
     public long[] findKeys(RowBatch keys) {
-        return findKeys(KeyBatch.encodeKeys(keys));
+        StoredIndex index = PrimaryKeyRuns.findSearchedIndex(this);
+        return index == null ? searchSegments(KeyBatch.encodeKeys(keys)) : PrimaryKeyRuns.findKeys(this, index, keys);
     }
 
-    public long[] findKeys(KeyBatch keys) {
+    private long[] searchSegments(KeyBatch keys) {
         KeyLookup lookup = new KeyLookup(keys);
         // The spaces are searched from the most to the least recently written, where hot keys are.
         if (counters.nextStagedId() != RowIdSpace.STAGED.firstId) {
@@ -176,11 +179,6 @@ public final class TableState implements TableSnapshot {
 
     public boolean hasPrimaryKey() {
         return !schema.keyColumns.isEmpty();
-    }
-
-    /** Returns the keys of {@code rows}, which has the table's columns. */
-    public KeyBatch encodeKeys(RowBatch rows) {
-        return KeyBatch.encodeKeys(rows.selectColumns(getDefinition().primaryKey()));
     }
 
     public SegmentTree getTree() {

@@ -12,7 +12,9 @@ import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.RelationRecord;
 import io.wharf.table.proto.Rewrite;
+import io.wharf.table.proto.SchemaChangeRecord;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
@@ -108,6 +110,8 @@ public final class Changes {
             for (SegmentRecord file : write.getFilesList()) {
                 if (includesShared || !file.hasSourceVersion()) {
                     StoredFile.addObjects(file.getFile(), objects);
+                } else {
+                    objects.addAll(TableIndexes.listObjects(file.getFile().getIndexesList()));
                 }
             }
             objects.addAll(write.getDeleteFilesList());
@@ -181,6 +185,10 @@ public final class Changes {
     /** Builds {@code changes} with the lowest format version that has all of their parts. */
     public static TransactionChanges finishCommit(TransactionChanges.Builder changes) {
         boolean hasIndexes = changes.getIndexEditsCount() > 0;
+        for (SchemaChangeRecord change : changes.getSchemaChangesList()) {
+            hasIndexes |= (change.hasCreateRelation() ? change.getCreateRelation() : change.getAlterRelation())
+                    .getTable().getIndexesList().stream().anyMatch(RelationRecord.Index::hasKind);
+        }
         for (TableWrite write : changes.getWritesList()) {
             hasIndexes |= write.hasSourceCounters()
                     || write.getFilesList().stream()

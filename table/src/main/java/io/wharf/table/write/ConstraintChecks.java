@@ -9,6 +9,9 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.TableStorage;
 import io.wharf.table.index.KeySearchSources;
+import io.wharf.table.index.PrimaryKeyRuns;
+import io.wharf.table.index.StoredIndex;
+import io.wharf.table.index.UniqueSearch;
 import io.wharf.table.key.DuplicateKeySearch;
 import io.wharf.table.key.DuplicateKeySearch.Duplicate;
 import io.wharf.table.key.KeyRange;
@@ -22,6 +25,7 @@ import java.util.stream.IntStream;
 
 /** Checks NOT NULL and the primary key on rows and on whole segments. */
 final class ConstraintChecks {
+
     private ConstraintChecks() {}
 
     /** Throws 23502 for the first of {@code rows} that has a NULL in a column that allows none. */
@@ -79,9 +83,21 @@ final class ConstraintChecks {
         KeyRange range = unchecked.stream()
                 .map(segment -> segment.getRows().getKeyRange())
                 .reduce(KeyRange.EMPTY, KeyRange::union);
-        List<TableSegment> others = table.getTree().listSegments(0, Long.MAX_VALUE, range);
+        StoredIndex index = PrimaryKeyRuns.findIndexForBulkSearch(
+                table, unchecked.stream().mapToLong(TableSegment::getRowCount).sum());
+        List<TableSegment> others = index == null
+                ? table.getTree().listSegments(0, Long.MAX_VALUE, range)
+                : index.listUncoveredSegments(table.getTree());
         others.removeAll(new HashSet<>(unchecked));
-        return findDuplicateKey(storage, unchecked, others);
+        Optional<Duplicate> duplicate = findDuplicateKey(storage, unchecked, others);
+        if (index == null || duplicate.isPresent()) {
+            return duplicate;
+        }
+        UniqueSearch runs = new UniqueSearch(storage, table, index.layout(), index.runs(), List.of());
+        return unchecked.stream()
+                .flatMap(segment -> runs.findViolation(segment, 0).stream())
+                .findFirst()
+                .map(violation -> new Duplicate(violation.address(), false));
     }
 
     /** Searches for a live row of {@code unchecked} whose key another live row of either list has. */

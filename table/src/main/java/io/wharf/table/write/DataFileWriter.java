@@ -8,6 +8,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.TableStorage;
@@ -44,6 +45,10 @@ final class DataFileWriter implements AutoCloseable {
     private final TableDefinition table;
     private final Consumer<DataFileDescriptor> fullFileListener;
     private final Consumer<String> uploadedKeyListener;
+
+    /** False for a rewrite, whose rows keep their ids and so their index entries. */
+    private final boolean writesRuns;
+
     private final List<CompletableFuture<DataFileDescriptor>> files = new ArrayList<>();
     private List<RowBatch> bufferedBatches = new ArrayList<>();
     private int bufferedRowCount;
@@ -51,12 +56,12 @@ final class DataFileWriter implements AutoCloseable {
     private volatile boolean closed;
 
     DataFileWriter(UploadScope scope, TableDefinition table, RewriteUploads uploads) {
-        this(scope, table, _ -> {}, uploads::recordUpload);
+        this(scope, table, _ -> {}, uploads::recordUpload, false);
     }
 
     /** {@code fullFileListener} receives each file that ended because it was full, once it is uploaded. */
     DataFileWriter(UploadScope scope, TableDefinition table, Consumer<DataFileDescriptor> fullFileListener) {
-        this(scope, table, fullFileListener, _ -> {});
+        this(scope, table, fullFileListener, _ -> {}, true);
     }
 
     DataFileWriter(UploadScope scope, TableDefinition table) {
@@ -67,7 +72,9 @@ final class DataFileWriter implements AutoCloseable {
             UploadScope scope,
             TableDefinition table,
             Consumer<DataFileDescriptor> fullFileListener,
-            Consumer<String> uploadedKeyListener) {
+            Consumer<String> uploadedKeyListener,
+            boolean writesRuns) {
+        this.writesRuns = writesRuns;
         this.uploadedKeyListener = uploadedKeyListener;
         this.fullFileListener = fullFileListener;
         this.scope = scope;
@@ -131,16 +138,24 @@ final class DataFileWriter implements AutoCloseable {
         }
         files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(FutureResults::awaitResult);
         Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
+        int rowCount = bufferedRowCount;
         List<RowBatch> batches = takeBufferedBatches();
         // The key index is the longest single step, so it starts first.
         CompletableFuture<Optional<KeyIndexDescriptor>> indexing = submitStep(() -> writeKeyIndex(batches));
         CompletableFuture<DataFileDescriptor.Builder> encoding = submitStep(() -> new ParquetWriter(
                         ParquetFileCache.listColumnNames(table.columns()), table.getColumnTypes(), batches))
                 .thenCompose(writer -> writeFile(writer, batches));
-        for (IndexLayout layout : IndexLayout.listLayouts(table)) {
-            if (layout.isWritable(storage)) {
+        for (IndexLayout layout : writesRuns ? IndexLayout.listLayouts(table) : List.<IndexLayout>of()) {
+            if (!layout.isPrimaryKey() && layout.isWritable(storage)) {
                 encoding = encoding.thenCombine(
-                        submitStep(() -> RunBuilder.indexFile(scope, table, layout, batches, uploadedKeyListener)),
+                        submitStep(() -> RunBuilder.indexFile(
+                                scope,
+                                layout,
+                                RowStream.of(batches.stream()
+                                        .map(layout::selectInput)
+                                        .toList()),
+                                rowCount,
+                                uploadedKeyListener)),
                         (descriptor, runs) -> descriptor.addIndexes(runs));
             }
         }

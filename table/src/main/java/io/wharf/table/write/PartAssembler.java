@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -190,8 +191,10 @@ public final class PartAssembler {
                 .toByteString());
     }
 
-    /** Returns the workspace with the changes of all parts, whose keys the caller has checked. */
+    /** Returns the workspace with the changes of all parts, whose primary keys the caller has checked. It checks the unique indexes. */
     public Workspace finishWrite() {
+        new UniqueChecks(scope.storage(), staged)
+                .checkNewRows(original.getCounters().nextStagedId(), Set.of());
         return workspace.withWrite(staged, MaskEdits.findDeletedIds(masked, original));
     }
 

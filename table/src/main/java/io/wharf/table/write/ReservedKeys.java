@@ -26,6 +26,7 @@ public final class ReservedKeys {
             TableState committed = workspace.getBase().findTableState(write.getTableId());
             if (committed != null
                     && !write.getHasUnlistedAbsentKeys()
+                    && !table.getDefinition().hasUniqueIndex()
                     && committed.getDefinition().equals(table.getDefinition())) {
                 ranges.put(
                         write.getTableId(),

@@ -6,6 +6,7 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.index.RecentKeys;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
@@ -91,7 +92,10 @@ record StagedTable(
         if (committed != null) {
             write.setValidated(committed.encodeCounters())
                     .setAddsConstraints(!replacesRows
-                            && ConstraintChecks.addsConstraints(committed.getDefinition(), view.getDefinition()));
+                            && (ConstraintChecks.addsConstraints(committed.getDefinition(), view.getDefinition())
+                                    || !view.getIndexes()
+                                            .listUncommittedIndexes()
+                                            .isEmpty()));
         }
         deletes.encodeInto(write);
         new TransientKeys(this, committed, view).encodeInto(write);
@@ -132,7 +136,8 @@ record StagedTable(
             if (!deletes.files().isEmpty() || deletes.countInlineIds() >= rows.rowCount()) {
                 write.setUpdatedRowCount(rows.rowCount());
             } else if (view.hasPrimaryKey() && view.getKeyColumns().equals(committed.getKeyColumns())) {
-                long[] addresses = committed.findKeys(view.encodeKeys(rows));
+                long[] addresses = committed.findKeys(
+                        rows.selectColumns(view.getDefinition().primaryKey()));
                 IntArrayList newIndexes = new IntArrayList(addresses.length);
                 IntArrayList updatedIndexes = new IntArrayList();
                 for (int index = 0; index < addresses.length; index++) {
@@ -143,6 +148,7 @@ record StagedTable(
                 orderedRows = rows.gather(newIndexes.elements(), addresses.length);
             }
         }
-        write.setInlineRows(RowBatchEncoding.encodeRows(orderedRows));
+        write.setInlineRows(RowBatchEncoding.encodeRows(orderedRows))
+                .addAllUniqueKeyHashes(RecentKeys.hashKeys(view, rows));
     }
 }

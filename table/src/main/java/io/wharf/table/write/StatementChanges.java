@@ -28,9 +28,8 @@ import java.util.stream.Stream;
 public record StatementChanges(Workspace before, Workspace after, long tableId) {
     /** Returns the indexes of those of {@code keys} whose rows the statement inserted, updated or deleted. */
     public BitSet findWrittenKeys(RowBatch keys) {
-        KeyBatch encodedKeys = KeyBatch.encodeKeys(keys);
-        long[] oldAddresses = getView(before).findKeys(encodedKeys);
-        long[] newAddresses = getView(after).findKeys(encodedKeys);
+        long[] oldAddresses = getView(before).findKeys(keys);
+        long[] newAddresses = getView(after).findKeys(keys);
         StagedTable staged = after.getStagedTable(tableId);
         BitSet written = new BitSet();
         for (int index = 0; index < oldAddresses.length; index++) {
@@ -160,14 +159,14 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         if (keys.rowCount() == 0) {
             return newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
         }
-        KeyBatch encodedKeys = KeyBatch.encodeKeys(keys);
         if (!staged.replacesRows()) {
-            TableState restored = restoreCommittedRows(table, encodedKeys);
+            TableState restored = restoreCommittedRows(table, keys);
             staged = staged.withDeletes(staged.deletes().removeIds(MaskEdits.findDeletedIds(table, restored)));
             table = restored;
         }
         Workspace moved = newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
-        return staged.replacesRows() || hasWrites(newBefore) ? copyRows(getView(newBefore), encodedKeys, moved) : moved;
+        new UniqueChecks(before.getBase().getStorage(), getView(moved)).checkRestoredRows(keys);
+        return staged.replacesRows() || hasWrites(newBefore) ? copyRows(getView(newBefore), keys, moved) : moved;
     }
 
     private TableState rebaseTable(TableState table, Workspace newBefore) {
@@ -177,10 +176,10 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
                         .rebaseView(table);
     }
 
-    private TableState restoreCommittedRows(TableState table, KeyBatch keys) {
+    private TableState restoreCommittedRows(TableState table, RowBatch keys) {
         long[] committedAddresses = getCommitted(before).findKeys(keys);
         long[] viewAddresses = table.findKeys(keys);
-        BitSet repeated = keys.findRepeatedKeys();
+        BitSet repeated = KeyBatch.encodeKeys(keys).findRepeatedKeys();
         MaskEdits edits = new MaskEdits(table);
         for (int index = 0; index < viewAddresses.length; index++) {
             if (committedAddresses[index] != viewAddresses[index] && !repeated.get(index)) {
@@ -196,7 +195,7 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     }
 
     /** Makes the rows with {@code keys} in {@code target} equal to those in {@code source}, which has the same base. */
-    private Workspace copyRows(TableState source, KeyBatch keys, Workspace target) {
+    private Workspace copyRows(TableState source, RowBatch keys, Workspace target) {
         long[] sourceAddresses = source.findKeys(keys);
         long[] deletedAddresses = getView(target).findKeys(keys);
         for (int index = 0; index < sourceAddresses.length; index++) {
@@ -226,6 +225,11 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         if (before.getBase().getPersistentCatalog().getDefinitionVersion(tableId)
                         != newBefore.getBase().getPersistentCatalog().getDefinitionVersion(tableId)
                 || !getView(before).getDefinition().equals(getView(newBefore).getDefinition())
+                || (!replacesRows
+                        && !getView(before)
+                                .getIndexes()
+                                .listUncommittedIndexes()
+                                .isEmpty())
                 || replacesRows != newBefore.getStagedTable(tableId).replacesRows()
                 || !(replacesRows
                         || getView(before)

@@ -3,15 +3,18 @@ package io.wharf.table.write;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.table.state.TableSegment;
+import io.wharf.table.RowReader;
+import io.wharf.table.index.IndexLayout;
 import io.wharf.table.state.TableState;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,24 +50,41 @@ public final class TableErrors {
     }
 
     static WharfException createUniqueViolation(TableState table, long rowAddress) {
-        return createUniqueViolation(table, readKey(table, rowAddress), 0);
+        return createUniqueViolation(table, getPrimaryLayout(table), rowAddress);
     }
 
     static WharfException createUniqueViolation(TableState table, RowBatch keys, int keyIndex) {
+        return createUniqueViolation(
+                table.getDefinition(), table.getDefinition().describePrimaryKey(), keys, keyIndex);
+    }
+
+    /** Throws instead if an expression of the index fails for the row. */
+    static WharfException createUniqueViolation(TableState table, IndexLayout layout, long rowAddress) {
+        return createUniqueViolation(
+                table.getDefinition(), layout.getDefinition(), readKey(table, layout, rowAddress), 0);
+    }
+
+    private static WharfException createUniqueViolation(
+            TableDefinition table, IndexDefinition index, RowBatch keys, int keyIndex) {
         return new WharfException(
                         SqlState.UNIQUE_VIOLATION,
-                        "duplicate key value violates unique constraint \"%s\""
-                                .formatted(table.getDefinition().getPrimaryKeyName()))
-                .withSubject(describePrimaryKey(table.getDefinition()))
-                .withDetail(describeKey(table, keys, keyIndex) + " already exists.");
+                        "duplicate key value violates unique constraint \"%s\"".formatted(index.name()))
+                .withSubject(new WharfException.Subject(table.schemaName(), table.name(), null, index.name()))
+                .withDetail(describeKey(table, index, keys, keyIndex) + " already exists.");
     }
 
     static WharfException createExistingDuplicateError(TableState table, long rowAddress) {
+        return createExistingDuplicateError(table, getPrimaryLayout(table), rowAddress);
+    }
+
+    static WharfException createExistingDuplicateError(TableState table, IndexLayout layout, long rowAddress) {
         return new WharfException(
                         SqlState.UNIQUE_VIOLATION,
                         "could not create unique index \"%s\""
-                                .formatted(table.getDefinition().getPrimaryKeyName()))
-                .withDetail(describeKey(table, readKey(table, rowAddress), 0) + " is duplicated.");
+                                .formatted(layout.getDefinition().name()))
+                .withDetail(describeKey(
+                                table.getDefinition(), layout.getDefinition(), readKey(table, layout, rowAddress), 0)
+                        + " is duplicated.");
     }
 
     static WharfException createCardinalityViolation() {
@@ -74,19 +94,22 @@ public final class TableErrors {
                         "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
 
-    private static WharfException.Subject describePrimaryKey(TableDefinition table) {
-        return new WharfException.Subject(table.schemaName(), table.name(), null, table.getPrimaryKeyName());
+    private static IndexLayout getPrimaryLayout(TableState table) {
+        return Objects.requireNonNull(table.getIndexes().findPrimaryIndex()).layout();
     }
 
-    private static RowBatch readKey(TableState table, long rowAddress) {
-        TableSegment segment = table.getSegmentOfAddress(rowAddress);
-        int keyPosition = (int) (rowAddress - segment.getFirstRowId());
-        return segment.loadRows(table.getKeyColumns(), keyPosition, position -> position == keyPosition);
+    private static RowBatch readKey(TableState table, IndexLayout layout, long rowAddress) {
+        RowBatch input = RowReader.readAddresses(
+                table, layout.getInputColumns(), new long[] {rowAddress}, RowReader::readPositions);
+        var _ = layout.getProgram().selectRows(input);
+        return layout.getProgram().computeKeys(input);
     }
 
-    private static String describeKey(TableState table, RowBatch keys, int keyIndex) {
-        String names = table.getKeyColumns().stream()
-                .map(column -> quoteName(column.name()))
+    private static String describeKey(TableDefinition table, IndexDefinition index, RowBatch keys, int keyIndex) {
+        String names = index.keys().stream()
+                .map(key -> key.expressionSql() == null
+                        ? quoteName(table.getColumnById(key.columnId()).name())
+                        : key.expressionSql())
                 .collect(Collectors.joining(", "));
         return "Key (%s)=(%s)".formatted(names, formatRow(keys, keyIndex, Integer.MAX_VALUE));
     }

@@ -41,6 +41,7 @@ final class TableRebase {
         }
         List<TableSegment> addedSegments = rebased.listSegmentsAddedSince(older.getCounters());
         ConstraintChecks.checkAddedConstraints(storage, older.getDefinition(), rebased, addedSegments);
+        new UniqueChecks(storage, rebased).checkConcurrentRows(older.getCounters());
         List<TableSegment> stagedSegments = rebased.listSegments(RowIdSpace.STAGED);
         if (rebased.hasPrimaryKey() && !stagedSegments.isEmpty()) {
             for (TableSegment segment : addedSegments) {
@@ -70,7 +71,7 @@ final class TableRebase {
         }
 
         TableState merged = view.withTree(tree)
-                .withIndexes(view.getIndexes().copyContent(newer.getIndexes()))
+                .withIndexes(view.getIndexes().rebaseOnto(newer.getIndexes()))
                 .withCounters(
                         newer.getCounters()
                                 .withNextId(

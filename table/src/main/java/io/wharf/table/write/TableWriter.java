@@ -9,6 +9,8 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.IndexLayout;
+import io.wharf.table.index.StoredIndex;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.SegmentRecord;
@@ -23,6 +25,7 @@ import io.wharf.table.state.TableState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -64,7 +67,11 @@ public final class TableWriter implements AutoCloseable {
     /** With {@link RepeatedKeyPolicy#SKIP}: a table of the rows that this statement has accepted. */
     private TableState acceptedRows;
 
+    /** The indexes of ON CONFLICT. */
+    private List<IndexLayout> arbiters;
+
     private boolean keysAreVacant;
+    private boolean checksUniqueIndexes = true;
     private boolean extendsInlineLimit;
     /** The number of appended rows minus the number of deleted rows. */
     private long rowCountChange;
@@ -77,6 +84,8 @@ public final class TableWriter implements AutoCloseable {
         deletes = new MaskEdits(original);
         fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
         acceptedRows = original.withTree(SegmentTree.EMPTY);
+        StoredIndex primaryIndex = original.getIndexes().findPrimaryIndex();
+        arbiters = primaryIndex == null ? List.of() : List.of(primaryIndex.layout());
     }
 
     /**
@@ -117,12 +126,25 @@ public final class TableWriter implements AutoCloseable {
     public BitSet appendRows(RowBatch rows) {
         ConstraintChecks.checkNotNull(original.getDefinition(), rows);
         ParquetFiles.checkWritable(rows);
-        if (policy == RepeatedKeyPolicy.SKIP && original.hasPrimaryKey()) {
+        if (policy == RepeatedKeyPolicy.SKIP && !arbiters.isEmpty()) {
             return appendRowsWithNewKeys(rows);
         }
         fileWriter.appendRows(rows);
         rowCountChange += rows.rowCount();
         return new BitSet();
+    }
+
+    /** Applies the policy to the indexes {@code indexNames} instead of the primary key. A repeated key of any other is error 23505. */
+    public void setArbiters(List<String> indexNames) {
+        arbiters = IndexLayout.listNamedLayouts(original.getDefinition()).stream()
+                .filter(layout -> indexNames.contains(layout.getDefinition().name()))
+                .toList();
+        acceptedRows = original.removeAllRows();
+    }
+
+    /** Declares that the rows of the table and the statement together satisfy the unique indexes. */
+    void skipUniqueChecks() {
+        checksUniqueIndexes = false;
     }
 
     /** Declares that the statement deletes each row of the table whose key it inserts, so that only its own rows can collide. */
@@ -142,7 +164,9 @@ public final class TableWriter implements AutoCloseable {
     public Workspace finish() {
         TableState masked = deletes.buildTable();
         TableState table = masked;
-        boolean keysAreChecked = !table.hasPrimaryKey() || policy == RepeatedKeyPolicy.SKIP || !fileWriter.hasRows();
+        boolean keysAreChecked = !table.hasPrimaryKey()
+                || (policy == RepeatedKeyPolicy.SKIP && isPrimaryKeyArbiter())
+                || !fileWriter.hasRows();
         boolean ownRowsFit = fitsInline(0, 0, 1);
         int limitFactor = ownRowsFit && extendsInlineLimit ? CATCH_UP_INLINE_FACTOR : 1;
         if (!keysAreChecked && ownRowsFit) {
@@ -159,6 +183,7 @@ public final class TableWriter implements AutoCloseable {
         }
         if (fitsInline(0, 0, limitFactor)) {
             table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
+            checkUniqueIndexes(table);
             fileWriter.close();
             return target.withWrite(table, MaskEdits.findDeletedIds(masked, original));
         }
@@ -170,6 +195,7 @@ public final class TableWriter implements AutoCloseable {
         if (!keysAreChecked) {
             checkFileKeys(table);
         }
+        checkUniqueIndexes(table);
         fileWriter.close();
         return deleting.withWrite(table, RowIdSet.EMPTY);
     }
@@ -210,7 +236,24 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private RepeatedKeyPolicy getErrorPolicy() {
-        return rowCountChange == 0 ? RepeatedKeyPolicy.UNIQUE_VIOLATION : policy;
+        return rowCountChange == 0 || !isPrimaryKeyArbiter() ? RepeatedKeyPolicy.UNIQUE_VIOLATION : policy;
+    }
+
+    private boolean isPrimaryKeyArbiter() {
+        return !arbiters.isEmpty() && arbiters.getFirst().isPrimaryKey();
+    }
+
+    private void checkUniqueIndexes(TableState table) {
+        if (checksUniqueIndexes && table.getDefinition().hasUniqueIndex()) {
+            boolean mayRepeatRow = policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION && rowCountChange != 0;
+            new UniqueChecks(storage, table)
+                    .checkNewRows(
+                            original.getCounters().nextStagedId(),
+                            arbiters.stream()
+                                    .filter(_ -> mayRepeatRow)
+                                    .map(IndexLayout::getId)
+                                    .collect(Collectors.toSet()));
+        }
     }
 
     private boolean canAppendTo(MemoryChunk chunk, int limitFactor) {
@@ -236,16 +279,11 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private BitSet appendRowsWithNewKeys(RowBatch rows) {
-        KeyBatch keys = original.encodeKeys(rows);
-        BitSet skipped = keys.findRepeatedKeys();
-        long[] existingAddresses = original.findKeys(keys);
-        long[] acceptedAddresses = acceptedRows.findKeys(keys);
+        BitSet skipped = new ConflictFilter(storage, arbiters).findSkippedRows(rows, List.of(original, acceptedRows));
         int[] acceptedIndexes = new int[rows.rowCount()];
         int acceptedCount = 0;
         for (int index = 0; index < rows.rowCount(); index++) {
-            if (skipped.get(index) || existingAddresses[index] >= 0 || acceptedAddresses[index] >= 0) {
-                skipped.set(index);
-            } else {
+            if (!skipped.get(index)) {
                 acceptedIndexes[acceptedCount++] = index;
             }
         }
@@ -254,7 +292,7 @@ public final class TableWriter implements AutoCloseable {
         fileWriter.appendRows(accepted);
         acceptedRows = fileWriter.getFileCount() == previousFileCount
                 ? acceptedRows.appendRows(RowIdSpace.STAGED, accepted)
-                : stageFiles(original.withTree(SegmentTree.EMPTY));
+                : stageFiles(original.removeAllRows());
         return skipped;
     }
 
@@ -271,9 +309,12 @@ public final class TableWriter implements AutoCloseable {
         }
         // Without this statement's deletes, the search for an updated key ends at its newest version instead of
         // visiting all.
-        long[] addresses = (keysAreVacant ? original.withTree(SegmentTree.EMPTY) : original).findKeys(keys);
-        for (int index = 0; index < addresses.length; index++) {
-            if (repeated.get(index) || (addresses[index] != TableSnapshot.ABSENT && masked.isLive(addresses[index]))) {
+        long[] addresses = keysAreVacant ? null : original.findKeys(keyColumns);
+        for (int index = 0; index < keys.size(); index++) {
+            if (repeated.get(index)
+                    || (addresses != null
+                            && addresses[index] != TableSnapshot.ABSENT
+                            && masked.isLive(addresses[index]))) {
                 throw TableErrors.createUniqueViolation(original, keyColumns, index);
             }
         }

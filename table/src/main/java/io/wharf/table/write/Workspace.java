@@ -17,6 +17,7 @@ import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.SharedIndexes;
+import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -135,7 +136,7 @@ public final class Workspace {
                         - getStagedTable(tableId).deletes().inlineSlotCount());
     }
 
-    /** Applies one DDL statement. An added NOT NULL or primary key is checked against the rows: 23502 or 23505. */
+    /** Applies one DDL statement. An added NOT NULL, primary key or unique index is checked against the rows: 23502 or 23505. */
     public Workspace applySchemaChanges(List<SchemaChange> changes) {
         DatabaseState newView = view.applySchemaChanges(changes);
         PMap<Long, StagedTable> staged = stagedTables;
@@ -151,6 +152,20 @@ public final class Workspace {
                 }
                 default -> staged;
             };
+            RelationDefinition relation = switch (change) {
+                case SchemaChange.CreateRelation create -> create.definition();
+                case SchemaChange.AlterRelation alter -> alter.definition();
+                default -> null;
+            };
+            if (relation instanceof TableDefinition table
+                    && table.hasUniqueIndex()
+                    && newView.findTableState(table.id()) != null) {
+                TableState previous = view.findTableState(table.id());
+                newView = newView.withTable(UniqueChecks.buildAddedIndexes(
+                        scope,
+                        previous == null ? TableIndexes.NONE : previous.getIndexes(),
+                        newView.getTableState(table.id())));
+            }
         }
         return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, readTableIds);
     }
@@ -188,6 +203,7 @@ public final class Workspace {
                 scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
+            writer.skipUniqueChecks();
             for (TableSegment chunk : chunks) {
                 RowStream rows = chunk.readLiveRows(target.getDefinition().columns());
                 for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
@@ -265,6 +281,12 @@ public final class Workspace {
         stagedTables.forEach(
                 (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
                         .ifPresent(changes::addWrites));
+        for (long tableId : schemaChanges.isEmpty() ? Set.<Long>of() : stagedTables.keySet()) {
+            view.getTableState(tableId).getIndexes().listUncommittedIndexes().stream()
+                    .filter(index -> !index.isEmpty())
+                    .forEach(index ->
+                            changes.addIndexEditsBuilder().setTableId(tableId).setAdditions(index.encodeIndex()));
+        }
         return Changes.finishCommit(changes);
     }
 
@@ -287,7 +309,7 @@ public final class Workspace {
                 if (olderTable.getChangeCount() != newerTable.getChangeCount()) {
                     new TransientKeys(entry.getValue(), olderTable, table).checkAbsence(olderTable, newerTable);
                 }
-                table = rebased;
+                table = UniqueChecks.extendAddedIndexes(scope, rebased, olderTable.getCounters());
             }
             newView = newView.withTable(table);
         }

@@ -3,6 +3,7 @@ package io.wharf.executor.local.scan;
 import com.google.common.base.Suppliers;
 import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.ColumnUse;
@@ -17,6 +18,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFile;
 import io.wharf.table.StatisticsSource;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.index.IndexReader;
 import io.wharf.table.state.TableDifference;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -144,7 +146,8 @@ public final class TableAccess {
         return !filter.ranges().isEmpty()
                 || (!filter.hasEquality()
                         && (!filter.probes().isEmpty()
-                                || storedIndexes.get().stream().anyMatch(IndexAccess::narrowsByExpression)));
+                                || (scan.table().indexes().stream().anyMatch(IndexDefinition::hasExpressions)
+                                        && storedIndexes.get().stream().anyMatch(IndexAccess::narrowsByExpression))));
     }
 
     /** Returns the column of this table that {@code expression} is, apart from lossless casts, or null. */
@@ -171,7 +174,9 @@ public final class TableAccess {
             }
         }
         List<IndexProbe> probes = filter.bindProbes(ranges, extraProbe, execution);
-        return createSelector(ranges, execution).selectSegments(probes, storedIndexes.get(), firstRows);
+        return createSelector(ranges, execution)
+                .selectSegments(
+                        probes, IndexReader.hasRuns(getTable(execution)) ? storedIndexes.get() : List.of(), firstRows);
     }
 
     private SegmentSelector createSelector(List<ColumnRange> ranges, Execution execution) {

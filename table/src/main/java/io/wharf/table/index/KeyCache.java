@@ -1,0 +1,89 @@
+package io.wharf.table.index;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
+import io.wharf.table.run.PartFilter;
+import io.wharf.table.state.TableSegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a node keeps in its heap to search for unique keys: the Bloom filters of parts, and the keys of segments without runs. Thread-safe. */
+public final class KeyCache {
+    /** Frees the filters of merged parts, and the keys of files that have got runs. */
+    private static final Duration EXPIRY = Duration.ofMinutes(1);
+
+    private static final int MAX_UNCACHED_ROW_COUNT = 32;
+
+    // A filter is loaded once the leaves that it could have saved reach this fraction of its size.
+    private static final double LOAD_THRESHOLD = 0.125;
+    private static final double FULL_CACHE_LOAD_THRESHOLD = 2;
+
+    private final Cache<String, PartFilter> filters = MemoryPool.HEAP.registerCache(
+            MemoryUse.INDEX_FILTERS,
+            Caffeine.newBuilder()
+                    .maximumWeight(MemoryUse.INDEX_FILTERS.getLimitBytes())
+                    .weigher((String _, PartFilter filter) -> filter.getSizeBytes())
+                    .expireAfterAccess(EXPIRY)
+                    .build());
+
+    private final Cache<Object, Map<Object, SegmentKeys>> segmentKeys = MemoryPool.HEAP.registerCache(
+            MemoryUse.UNIQUE_KEYS,
+            Caffeine.newBuilder()
+                    .weakKeys()
+                    .maximumWeight(MemoryUse.UNIQUE_KEYS.getLimitBytes())
+                    .weigher((Object _, Map<Object, SegmentKeys> keys) -> Ints.saturatedCast(keys.values().stream()
+                            .mapToLong(SegmentKeys::estimateHeapBytes)
+                            .sum()))
+                    .expireAfterAccess(EXPIRY)
+                    .executor(Runnable::run)
+                    .build());
+
+    @Nullable
+    PartFilter findFilter(RunPart part) {
+        return filters.getIfPresent(part.getDescriptor().getObject().getKey());
+    }
+
+    /** Returns the filter if loading it is cheaper than a search for {@code keyCount} more keys without it. */
+    @Nullable
+    PartFilter tryLoadFilter(TableStorage storage, RunPart part, int keyCount) {
+        int sizeBytes = part.getDescriptor().getFilterBytes();
+        var eviction = filters.policy().eviction().orElseThrow();
+        boolean fits = eviction.weightedSize().orElse(0) + sizeBytes <= eviction.getMaximum();
+        if (sizeBytes == 0
+                || !part.countUnfilteredReads(
+                        keyCount, (long) (sizeBytes * (fits ? LOAD_THRESHOLD : FULL_CACHE_LOAD_THRESHOLD)))) {
+            return null;
+        }
+        PartFilter filter = part.readFilter(storage);
+        filters.put(part.getDescriptor().getObject().getKey(), filter);
+        return filter;
+    }
+
+    /** Searches {@code segment} through a hash table of its keys, which it builds if necessary. */
+    void searchSegment(IndexLayout layout, TableSegment segment, KeyProbes probes, KeyProbes.MatchConsumer consumer) {
+        if (segment.getRowCount() <= MAX_UNCACHED_ROW_COUNT + probes.size()
+                && segment.getFirstRowId() >= RowIdSpace.STAGED.firstId) {
+            new SegmentKeys(layout).findRows(segment, probes, consumer);
+            return;
+        }
+        Object identity = segment.getRows() instanceof MemoryRows rows ? rows.getBufferIdentity() : segment.getRows();
+        Map<Object, SegmentKeys> keysByLayout = segmentKeys.get(identity, _ -> new ConcurrentHashMap<>());
+        // Transactions that do not both commit can assign one id to different columns.
+        SegmentKeys keys = keysByLayout.computeIfAbsent(
+                List.of(layout.getId(), layout.getInputColumns()), _ -> new SegmentKeys(layout));
+        long previousBytes = keys.estimateHeapBytes();
+        keys.findRows(segment, probes, consumer);
+        if (keys.estimateHeapBytes() != previousBytes) {
+            segmentKeys.put(identity, keysByLayout);
+        }
+    }
+}

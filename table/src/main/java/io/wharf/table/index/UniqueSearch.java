@@ -1,0 +1,155 @@
+package io.wharf.table.index;
+
+import io.wharf.table.RowReader;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
+import io.wharf.table.proto.IndexRecord;
+import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Searches some rows of {@code table} by the keys of a unique index: those in {@code runs}, and {@code segments}, which have no runs. */
+public record UniqueSearch(
+        TableStorage storage, TableState table, IndexLayout layout, List<IndexRun> runs, List<TableSegment> segments) {
+    /** Bounds the memory of the probes of one search. */
+    private static final int MAX_PROBE_COUNT = 32_768;
+
+    /** The row at {@code address} has the key of another. If that is {@link TableSnapshot#ABSENT}, its key cannot be computed. */
+    public record Violation(long address, long otherAddress) {}
+
+    /** Returns the search of all rows. */
+    public static UniqueSearch createForTable(TableStorage storage, TableState table, StoredIndex index) {
+        return createForSegments(storage, table, index.layout(), index.listUncoveredSegments(table.getTree()))
+                .addRuns(index.runs());
+    }
+
+    /** Returns the search of {@code segments}, which uses the runs that uncommitted files carry. */
+    public static UniqueSearch createForSegments(
+            TableStorage storage, TableState table, IndexLayout layout, List<TableSegment> segments) {
+        List<IndexRun> runs = new ArrayList<>();
+        List<TableSegment> others = new ArrayList<>();
+        for (TableSegment segment : segments) {
+            findOwnRuns(segment, layout)
+                    .ifPresentOrElse(
+                            content -> content.getRunsList()
+                                    .forEach(run -> runs.add(IndexRun.decodeRun(run, segment.getFirstRowId()))),
+                            () -> others.add(segment));
+        }
+        return new UniqueSearch(storage, table, layout, runs, others);
+    }
+
+    private static Optional<IndexRecord> findOwnRuns(TableSegment segment, IndexLayout layout) {
+        return segment.getRows() instanceof StoredFile file
+                ? file.getDescriptor().getIndexesList().stream()
+                        .filter(content -> content.getLayoutId() == layout.getId())
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    public UniqueSearch addRuns(List<IndexRun> moreRuns) {
+        return new UniqueSearch(
+                storage,
+                table,
+                layout,
+                Stream.concat(runs.stream(), moreRuns.stream()).toList(),
+                segments);
+    }
+
+    /** Returns the indexes of those of {@code probes} that a searched row has. */
+    public BitSet findPresentKeys(KeyProbes probes) {
+        BitSet present = new BitSet();
+        findRows(probes, (probeIndex, _) -> present.set(probeIndex));
+        return present;
+    }
+
+    private void findRows(KeyProbes probes, KeyProbes.MatchConsumer consumer) {
+        if (probes.size() > 0) {
+            segments.forEach(segment -> storage.getKeyCache().searchSegment(layout, segment, probes, consumer));
+            probes.searchRuns(storage, runs, table.getTree(), consumer);
+        }
+    }
+
+    /** Searches for another row with the key of one of {@code probes}, whose numbers are the addresses of their rows. */
+    public Optional<Violation> findViolation(KeyProbes probes) {
+        List<Violation> violations = new ArrayList<>();
+        probes.getFailedNumber().ifPresent(address -> violations.add(new Violation(address, TableSnapshot.ABSENT)));
+        findRows(probes, (probeIndex, address) -> {
+            if (violations.isEmpty() && address != probes.getNumber(probeIndex)) {
+                violations.add(new Violation(probes.getNumber(probeIndex), address));
+            }
+        });
+        return violations.stream().findFirst();
+    }
+
+    /** The same for the live rows of {@code segment} from {@code startPosition}. */
+    public Optional<Violation> findViolation(TableSegment segment, int startPosition) {
+        List<Violation> violations = new ArrayList<>();
+        visitProbes(
+                layout,
+                segment,
+                startPosition,
+                position -> violations.isEmpty() && !segment.getMask().isDeleted(position),
+                probes -> findViolation(probes).ifPresent(violations::add));
+        return violations.stream().findFirst();
+    }
+
+    /** The same for the live rows of {@code newRuns}, which are also compared with each other. It reads each run once, in order. */
+    public Optional<Violation> findViolation(List<IndexRun> newRuns) {
+        EntryCursor entries =
+                RunCursor.mergeCursors(storage, RunCursor.openForPass(storage, newRuns, KeySpan.ALL), false);
+        KeyProbes probes = new KeyProbes(layout);
+        byte[] previousKey = {};
+        long previousAddress = TableSnapshot.ABSENT;
+        while (entries.advanceEntry()) {
+            long address = table.getTree().findLiveAddress(entries.getRowId());
+            if (address == TableSnapshot.ABSENT || !probes.addKey(entries.getKey(), entries.getKeyLength(), address)) {
+                continue;
+            }
+            byte[] key = probes.getKey(probes.size() - 1);
+            if (Arrays.equals(key, previousKey)) {
+                return Optional.of(new Violation(address, previousAddress));
+            }
+            previousKey = key;
+            previousAddress = address;
+            if (probes.size() == MAX_PROBE_COUNT) {
+                Optional<Violation> violation = findViolation(probes);
+                if (violation.isPresent()) {
+                    return violation;
+                }
+                probes = new KeyProbes(layout);
+            }
+        }
+        return findViolation(probes);
+    }
+
+    /** Passes the probes of the selected positions from {@code startPosition}, numbered by address, in batches. */
+    static void visitProbes(
+            IndexLayout layout,
+            TableSegment segment,
+            int startPosition,
+            IntPredicate isSelected,
+            Consumer<KeyProbes> consumer) {
+        for (int start = startPosition; start < segment.getRowCount(); start += MAX_PROBE_COUNT) {
+            int[] positions = IntStream.range(start, Math.min(segment.getRowCount(), start + MAX_PROBE_COUNT))
+                    .filter(isSelected)
+                    .toArray();
+            if (positions.length > 0) {
+                consumer.accept(KeyProbes.encodeRows(
+                        layout,
+                        RowReader.readPositions(segment.asSegment().data(), layout.getInputColumns(), positions),
+                        row -> segment.getFirstRowId() + positions[row]));
+            }
+        }
+    }
+}
