@@ -2,6 +2,7 @@ package io.wharf.catalog;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -114,11 +115,6 @@ public final class ClusterStore implements ObjectStore {
     @Override
     public List<ClockReading> readClocks() {
         return storage.readClocks();
-    }
-
-    @Override
-    public boolean verifiesRanges() {
-        return storage.verifiesRanges();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.wharf.store;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.common.FatalErrors;
 import java.nio.file.Path;
@@ -91,11 +92,6 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     @Override
     public List<ClockReading> readClocks() {
         return store.readClocks();
-    }
-
-    @Override
-    public boolean verifiesRanges() {
-        return store.verifiesRanges();
     }
 
     @Override

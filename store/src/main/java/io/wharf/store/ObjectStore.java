@@ -52,11 +52,6 @@ public interface ObjectStore {
         return ByteRanges.readConcurrently(ranges, range -> getRange(key, range.offset(), range.length()));
     }
 
-    /** Returns whether {@link #getRange} verifies its result against checksums that the writer computed. */
-    default boolean verifiesRanges() {
-        return false;
-    }
-
     /** Writes the object to {@code targetFile} and returns true, or returns false if the key is absent. */
     boolean getFile(String key, Path targetFile);
 

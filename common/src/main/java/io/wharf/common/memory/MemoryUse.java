@@ -26,6 +26,7 @@ public enum MemoryUse {
     JOIN_WINDOWS(Kind.SESSION, 12, "the source rows of key joins"),
     PAGE_READS(Kind.SESSION, 2, "pages that are being decoded"),
     READ_AHEAD(Kind.SESSION, 4, "blocks that are being fetched ahead of scans"),
+    PEER_READS(Kind.SESSION, 3, "blocks that are being read for other nodes"),
     BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
 

@@ -270,6 +270,8 @@ public record ComputeNode(
                 .register(registry);
         FunctionCounter.builder("wharf.cache.fetched.bytes", reads, source -> (double) source.getFetchedBytes())
                 .register(registry);
+        FunctionCounter.builder("wharf.cache.peer.bytes", reads, source -> (double) source.getPeerBytes())
+                .register(registry);
         FunctionCounter.builder("wharf.cache.fetch.requests", reads, source -> (double) source.getRequestCount())
                 .register(registry);
         FunctionCounter.builder(

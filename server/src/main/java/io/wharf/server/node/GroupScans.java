@@ -13,24 +13,30 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.distributed.DistributedExecutor;
 import io.wharf.executor.distributed.DistributedWriter;
+import io.wharf.executor.distributed.PartitionedCache;
 import io.wharf.executor.distributed.ScanPeer;
 import io.wharf.executor.distributed.ScanSettings;
 import io.wharf.executor.distributed.ScanWorker;
 import io.wharf.executor.distributed.WriteWorker;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.TableStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
-/** Wires a compute node as the coordinator of its own large scans and writes, and as a worker for those of its group. */
+/** Wires a compute node as the coordinator of its own large scans and writes, and as a worker and a cache for its group. */
 final class GroupScans implements AutoCloseable {
+    /** The delay that a paused node adds to the lookups of the others. */
+    private static final Duration PEER_READ_TIMEOUT = Duration.ofMillis(100);
+
     private final ScanWorker worker;
     private final TableStorage tableStorage;
     private final ScanSettings settings;
     private final NodeAddress address;
     private final RpcTransport transport;
+    private final RpcTransport blockTransport;
     private final QueryExecutor executor;
     private volatile Supplier<Topology> topologySupplier = () -> Topology.EMPTY;
 
@@ -46,6 +52,7 @@ final class GroupScans implements AutoCloseable {
         this.settings = ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount);
         this.address = address;
         this.transport = nodeTransport.createSibling("scan", 1);
+        this.blockTransport = nodeTransport.createSibling("blocks", 1);
         this.executor = new DistributedExecutor(singleNode, this::listPeers, transport, settings);
     }
 
@@ -68,6 +75,10 @@ final class GroupScans implements AutoCloseable {
         writeWorker.registerHandler(commits.getServer());
         worker.registerHandlers(commits.getServer());
         topologySupplier = commits::getTopology;
+        PartitionedCache cache = new PartitionedCache(
+                tableStorage.getBlockCache(), this::listPeers, blockTransport, settings, PEER_READ_TIMEOUT);
+        cache.registerHandler(commits.getServer());
+        tableStorage.getBlockCache().setPeers(cache);
         FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())
                 .register(registry);
         Gauge.builder("wharf.scan.running.parts", worker::getRunningPartCount).register(registry);
@@ -90,5 +101,6 @@ final class GroupScans implements AutoCloseable {
     @Override
     public void close() {
         transport.close();
+        blockTransport.close();
     }
 }

@@ -92,6 +92,16 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         return value;
     }
 
+    /** Like {@link #readRanges(ObjectReference, List)}, for a lookup of another node. It asks no further node. */
+    public List<ByteBuffer> readRangesForPeer(ObjectReference object, List<ByteRange> ranges) {
+        return readRanges(object, ranges, ReadKind.PEER_LOOKUP);
+    }
+
+    /** Makes lookups fetch their misses from the home node of each object. */
+    public void setPeers(PeerBlocks peers) {
+        fetcher.setPeers(peers);
+    }
+
     /** Runs {@code creator} on a temporary file, and then caches that. If the disk is full, it evicts half of the cache and throws 53100. */
     public ObjectReference createObject(FileCreator creator) {
         return directory.runWithTemporaryFile(path -> {

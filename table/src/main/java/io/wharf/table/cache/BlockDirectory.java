@@ -53,7 +53,7 @@ final class BlockDirectory implements AutoCloseable {
     private static final int WINDOW_DIVISOR = 4;
 
     /** Key indexes in use are not evicted while they take at most this part of the capacity: commits wait for them. */
-    private static final int PROTECTED_INDEX_DIVISOR = 4;
+    private static final int PROTECTED_INDEX_DIVISOR = 2;
 
     private static final long INDEX_USE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -62,6 +62,9 @@ final class BlockDirectory implements AutoCloseable {
 
     /** It exceeds the reserve of the column cache, so that this cache yields first. */
     private static final long MAX_RESERVED_DISK_BYTES = 6L << 30;
+
+    /** With less than this part free, the cache counts as full, since one step of eviction frees many blocks. */
+    private static final int FULL_MARGIN_DIVISOR = 8;
 
     private static final int MIN_SIZE_DIVISOR = 8;
     private static final int MAX_EXCESS_DIVISOR = 32;
@@ -164,6 +167,14 @@ final class BlockDirectory implements AutoCloseable {
         }
         evictIfDiskFull(failure);
         throw convertFailure(failure);
+    }
+
+    /** Counts a miss, and returns whether to cache {@code range}. A block that is read once is not worth a write and an eviction. */
+    boolean admitRange(String key, ByteRange range, ReadKind kind) {
+        CachedObject object = objectsByKey.get(key);
+        return object == null
+                || getSizeBytes() + range.length() <= limitBytes - limitBytes / FULL_MARGIN_DIVISOR
+                || object.recordMiss(Blocks.selectBlocks(List.of(range)), kind.getAdmissionMissCount());
     }
 
     /** Writes {@code ranges} of whole blocks. They are not cached if the disk fails, or if the running writes exceed the window. */

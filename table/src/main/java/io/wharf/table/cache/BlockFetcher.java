@@ -12,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
-/** Fetches blocks from the store, verifies them and caches them. Concurrent callers fetch a block once. Thread-safe. */
+/** Fetches blocks from their home node or the store, verifies them and caches them. Concurrent callers fetch a block once. Thread-safe. */
 final class BlockFetcher {
     /** A longer run is divided into parallel requests. */
     static final int MAX_REQUEST_BLOCK_COUNT = 128;
@@ -27,9 +29,15 @@ final class BlockFetcher {
     private final BlockDirectory directory;
     private final Map<BlockKey, CompletableFuture<ByteBuffer>> runningFetches = new ConcurrentHashMap<>();
 
+    private volatile PeerBlocks peers = PeerBlocks.NONE;
+
     BlockFetcher(ObjectTransfers transfers, BlockDirectory directory) {
         this.transfers = transfers;
         this.directory = directory;
+    }
+
+    void setPeers(PeerBlocks peers) {
+        this.peers = peers;
     }
 
     /** Returns the content of each of {@code blocks} by its index, after one round trip. The wait is not cancellable. */
@@ -64,21 +72,61 @@ final class BlockFetcher {
         BitSet blocks = new BitSet();
         fetches.keySet().forEach(blocks::set);
         List<ByteRange> ranges = Blocks.listRuns(blocks, MAX_REQUEST_BLOCK_COUNT, object.getSizeBytes());
-        List<ByteBuffer> contents = transfers.downloadRanges(object, ranges);
+        PeerBlocks.HomeNode home = kind == ReadKind.LOOKUP ? peers.findHomeNode(object.getKey()) : null;
+        List<ByteBuffer> contents =
+                home == null ? null : home.tryReadRanges(object, ranges).orElse(null);
+        if (contents != null
+                && findDamagedBlock(checksums, splitBlocks(blocks, contents)).isEmpty()) {
+            transfers
+                    .getStatistics()
+                    .recordPeerFetch(
+                            ranges.stream().mapToLong(ByteRange::length).sum());
+        } else {
+            contents = transfers.downloadRanges(object, ranges);
+            findDamagedBlock(checksums, splitBlocks(blocks, contents)).ifPresent(index -> {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "object %s has a wrong checksum at offset %d"
+                                .formatted(object.getKey(), (long) index * Blocks.BLOCK_BYTES));
+            });
+        }
+        splitBlocks(blocks, contents)
+                .forEach((index, block) ->
+                        Objects.requireNonNull(fetches.get(index)).complete(block));
+        cacheRanges(object, ranges, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
+    }
+
+    private void cacheRanges(ObjectReference object, List<ByteRange> ranges, List<ByteBuffer> contents, ReadKind kind) {
+        List<Integer> admitted = IntStream.range(0, ranges.size())
+                .filter(index -> directory.admitRange(object.getKey(), ranges.get(index), kind))
+                .boxed()
+                .toList();
+        if (!admitted.isEmpty()) {
+            directory.storeRanges(
+                    object,
+                    admitted.stream().map(ranges::get).toList(),
+                    admitted.stream().map(contents::get).toList(),
+                    kind);
+        }
+    }
+
+    /** {@code contents} are the runs of {@code blocks}. */
+    private static Map<Integer, ByteBuffer> splitBlocks(BitSet blocks, List<ByteBuffer> contents) {
+        Map<Integer, ByteBuffer> blocksByIndex = new HashMap<>();
         PrimitiveIterator.OfInt blockIndexes = blocks.stream().iterator();
         for (ByteBuffer content : contents) {
             for (int index = 0; index < Blocks.countBlocks(content.limit()); index++) {
-                int blockIndex = blockIndexes.nextInt();
-                ByteBuffer block = Blocks.sliceBlock(content, index);
-                if (!checksums.matchesBlock(blockIndex, block)) {
-                    throw new WharfException(
-                            SqlState.DATA_CORRUPTED,
-                            "object %s has a wrong checksum at offset %d"
-                                    .formatted(object.getKey(), (long) blockIndex * Blocks.BLOCK_BYTES));
-                }
-                Objects.requireNonNull(fetches.get(blockIndex)).complete(block);
+                blocksByIndex.put(blockIndexes.nextInt(), Blocks.sliceBlock(content, index));
             }
         }
-        directory.storeRanges(object, ranges, contents, kind);
+        return blocksByIndex;
+    }
+
+    private static Optional<Integer> findDamagedBlock(
+            BlockChecksums checksums, Map<Integer, ByteBuffer> blocksByIndex) {
+        return blocksByIndex.entrySet().stream()
+                .filter(block -> !checksums.matchesBlock(block.getKey(), block.getValue()))
+                .map(Map.Entry::getKey)
+                .findFirst();
     }
 }

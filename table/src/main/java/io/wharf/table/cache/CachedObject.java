@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one object's {@link BlockFile}. It may be held after its eviction. Thread-safe. */
 public final class CachedObject {
-    // The states of a block. From MAIN upwards, each step is one more sweep that the block survives without a use.
+    // The states of a block. Below ABSENT, each step is one miss since the last sweep. From MAIN upwards, each step is
+    // one more sweep that the block survives without a use.
     private static final byte ABSENT = 0;
     private static final byte WINDOW = 1;
     private static final byte MAIN = 2;
@@ -144,14 +145,20 @@ public final class CachedObject {
     synchronized BitSet selectCachedBlocks(BitSet blocks) {
         BitSet cached = new BitSet();
         for (int index = blocks.nextSetBit(0); index >= 0; index = blocks.nextSetBit(index + 1)) {
-            cached.set(index, states[index] != ABSENT);
+            cached.set(index, states[index] > ABSENT);
         }
         return cached;
     }
 
+    /** Counts a miss of {@code blocks}, and returns whether one of them has missed {@code missCount} times or is damaged. */
+    synchronized boolean recordMiss(BitSet blocks, int missCount) {
+        changeStates(blocks, state -> state > ABSENT ? state : Math.max(state - 1, -missCount));
+        return blocks.stream().anyMatch(index -> states[index] == -missCount || states[index] > ABSENT);
+    }
+
     void addBlocks(BitSet blocks, ReadKind kind) {
         lastUseNanos = System.nanoTime();
-        changeStates(blocks, state -> Math.max(state, kind == ReadKind.LOOKUP ? USED : WINDOW));
+        changeStates(blocks, state -> Math.max(state, kind == ReadKind.SCAN ? WINDOW : USED));
     }
 
     /** A scan keeps blocks in the main region, but only a lookup moves them there. */
@@ -159,8 +166,8 @@ public final class CachedObject {
         lastUseNanos = System.nanoTime();
         changeStates(
                 blocks,
-                kind == ReadKind.LOOKUP
-                        ? state -> state == ABSENT ? state : Math.clamp(state + SWEEPS_PER_USE, USED, MAX_STATE)
+                kind != ReadKind.SCAN
+                        ? state -> state <= ABSENT ? state : Math.clamp(state + SWEEPS_PER_USE, USED, MAX_STATE)
                         : state -> state < MAIN ? state : Math.max(state, USED));
     }
 
@@ -178,7 +185,7 @@ public final class CachedObject {
         lastSweepNanos = System.nanoTime();
         return changeStates(
                 selectAllBlocks(),
-                state -> state < MAIN ? state : state - sweepCount < MAIN ? ABSENT : state - sweepCount);
+                state -> state == WINDOW ? state : state - sweepCount < MAIN ? ABSENT : state - sweepCount);
     }
 
     void removeAllBlocks() {
@@ -200,8 +207,8 @@ public final class CachedObject {
                 int length = Blocks.getRange(index, index + 1, sizeBytes).length();
                 addRegionBytes(states[index], -length);
                 addRegionBytes(state, length);
+                removed.set(index, states[index] > ABSENT && state == ABSENT);
                 states[index] = state;
-                removed.set(index, state == ABSENT);
             }
         }
         if (windowBytes != oldWindowBytes || mainBytes != oldMainBytes) {

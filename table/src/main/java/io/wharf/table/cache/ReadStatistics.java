@@ -11,6 +11,7 @@ public final class ReadStatistics {
 
     private final LongAdder readBytes = new LongAdder();
     private final LongAdder fetchedBytes = new LongAdder();
+    private final LongAdder peerBytes = new LongAdder();
     private final LongAdder requestCount = new LongAdder();
 
     /** Returns the size of the blocks that were read, whether cached or not. */
@@ -18,12 +19,17 @@ public final class ReadStatistics {
         return readBytes.sum();
     }
 
-    /** Returns the bytes that came from the store, including read-ahead. */
+    /** Returns the bytes that came from the store or another node, including read-ahead. */
     public long getFetchedBytes() {
         return fetchedBytes.sum();
     }
 
-    /** Returns the number of fetched ranges and whole objects. */
+    /** Returns the part of {@link #getFetchedBytes} that came from other nodes. */
+    public long getPeerBytes() {
+        return peerBytes.sum();
+    }
+
+    /** Counts each range or object from the store, and each call of another node. */
     public long getRequestCount() {
         return requestCount.sum();
     }
@@ -65,6 +71,11 @@ public final class ReadStatistics {
             statistics.requestCount.add(rangeCount);
             statistics.fetchedBytes.add(sizeBytes);
         });
+    }
+
+    void recordPeerFetch(long sizeBytes) {
+        recordFetch(1, sizeBytes);
+        addCounts(statistics -> statistics.peerBytes.add(sizeBytes));
     }
 
     private void addCounts(Consumer<ReadStatistics> addition) {

@@ -106,6 +106,12 @@ class BlockCacheTest {
             for (long offset = BLOCK_BYTES; offset < 7 * MEBIBYTE; offset += BLOCK_BYTES) {
                 assertThat(measureLookup(cache, object, new ByteRange(offset, 1)))
                         .isEqualTo(BLOCK_BYTES);
+                // A full cache admits the block at its second miss.
+                assertThat(measureLookup(cache, object, new ByteRange(offset, 1)))
+                        .isLessThanOrEqualTo(BLOCK_BYTES);
+                assertThat(cache.selectMissingBlocks(object, List.of(new ByteRange(offset, 1)))
+                                .isEmpty())
+                        .isTrue();
                 assertThat(measureLookup(cache, object, hotRange)).isZero();
             }
             assertThat(measureAllocatedBytes()).isLessThanOrEqualTo(MEBIBYTE + BLOCK_BYTES);
