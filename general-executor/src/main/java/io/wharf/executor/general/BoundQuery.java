@@ -24,8 +24,6 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
-import io.wharf.table.DataFile;
-import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
@@ -129,18 +127,6 @@ final class BoundQuery {
                                 || node instanceof Plan.Limit
                                 || node instanceof Plan.Window
                                 || node instanceof Plan.DistinctOn);
-    }
-
-    /** Returns how much the scans would fetch if they skipped no row group. */
-    long estimateMissingBytes(DataFileCache cache) {
-        long missingBytes = 0;
-        for (Plan.TableScan scan : scans) {
-            List<ColumnDefinition> columns = listReadColumns(scan);
-            for (Segment segment : getSegments(scan)) {
-                missingBytes += segment.data() instanceof DataFile file ? cache.estimateMissingBytes(file, columns) : 0;
-            }
-        }
-        return missingBytes;
     }
 
     List<Plan.TableScan> getScans() {

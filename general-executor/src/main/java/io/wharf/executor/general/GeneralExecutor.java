@@ -42,9 +42,6 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private static final long TIMER_PERIOD_MILLIS = 100;
     private static final int MAX_CONCURRENT_WARMED_FILES = 8;
 
-    /** A query that may fetch more would hold a permit of the light lane while it waits for the store. */
-    private static final long MAX_LIGHT_MISSING_BYTES = 32 << 20;
-
     private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
 
     private final DataFileCache fileCache;
@@ -171,9 +168,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     }
 
     private boolean isLight(BoundQuery query) {
-        return query.estimateScanCost() <= settings.maxLightRowCount()
-                && !query.callsSleep()
-                && query.estimateMissingBytes(fileCache) <= MAX_LIGHT_MISSING_BYTES;
+        return query.estimateScanCost() <= settings.maxLightRowCount() && !query.callsSleep();
     }
 
     /** A query runs once more if, before its first rows, it finds an overflow that may be in a join key. */
@@ -203,7 +198,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
             List<SqlType> types,
             boolean orderPreserved,
             Cancellation cancellation) {
-        ResultStream result = new ResultStream(heavyLane, fileCache, cancellation);
+        ResultStream result = new ResultStream(heavyLane, heavyLane.getAdmission(), fileCache, cancellation);
         try {
             result.startQuery(printer, types, orderPreserved, null);
         } catch (WharfException failure) {
@@ -217,15 +212,24 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         return result;
     }
 
-    /** Returns null if the query needs more time or memory than the light lane gives before its first rows. */
+    /** Returns null if the query needs more time or memory than the light lane gives before its first rows. A query that misses the cache starts again in the queue for such queries. An estimate of its misses would count the row groups that it skips. */
     private @Nullable ResultStream tryLightLane(
             Function<QueryResources, String> printer,
             List<SqlType> types,
             boolean orderPreserved,
             Cancellation cancellation) {
-        ResultStream result = new ResultStream(lightLane, fileCache, cancellation);
+        ResultStream result = new ResultStream(lightLane, lightLane.getAdmission(), fileCache, cancellation);
+        result.forbidFetches();
         try {
-            result.startQuery(printer, types, orderPreserved, settings.lightTimeout());
+            try {
+                result.startQuery(printer, types, orderPreserved, settings.lightTimeout());
+            } catch (WharfException failure) {
+                if (!result.isFetchRefused()) {
+                    throw failure;
+                }
+                result = new ResultStream(lightLane, lightLane.getFetchAdmission(), fileCache, cancellation);
+                result.startQuery(printer, types, orderPreserved, settings.lightTimeout());
+            }
         } catch (WharfException failure) {
             if (result.isTimedOut() || failure.getSqlState() == SqlState.OUT_OF_MEMORY) {
                 return null;

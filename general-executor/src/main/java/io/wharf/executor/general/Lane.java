@@ -17,11 +17,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** One worker process with its admission queue. */
 final class Lane implements AutoCloseable {
+    /** A query that fetches blocks spends much of its time waiting. */
+    private static final int FETCHING_QUERIES_PER_PERMIT = 2;
+
     private final String name;
     private final GeneralExecutorSettings.LaneSettings settings;
     private final Duration stalledResultTimeout;
     private final WorkerSupervisor worker;
     private final AdmissionQueue admission;
+    private final AdmissionQueue fetchAdmission;
     private final AdmissionQueue reruns;
     private final Set<ResultStream> openResults = ConcurrentHashMap.newKeySet();
     private final Map<PrintedQuery.Signature, String> callbackNames = new ConcurrentHashMap<>();
@@ -34,6 +38,11 @@ final class Lane implements AutoCloseable {
         String resource = "the " + name + " query worker";
         this.admission =
                 new AdmissionQueue(resource, settings.maxRunningCount(), settings.delayLimits(), Ticker.systemTicker());
+        this.fetchAdmission = new AdmissionQueue(
+                "reads of uncached data in " + resource,
+                FETCHING_QUERIES_PER_PERMIT * settings.maxRunningCount(),
+                settings.delayLimits(),
+                Ticker.systemTicker());
         this.reruns = new AdmissionQueue(resource, 1, settings.delayLimits(), Ticker.systemTicker());
         this.worker = new WorkerSupervisor(
                 new WorkerSettings(
@@ -55,6 +64,11 @@ final class Lane implements AutoCloseable {
 
     AdmissionQueue getAdmission() {
         return admission;
+    }
+
+    /** Returns a separate queue for queries that wait for the store, so that they take no permit from the others. */
+    AdmissionQueue getFetchAdmission() {
+        return fetchAdmission;
     }
 
     /** Returns the name of the DuckDB function for the callbacks with {@code signature}. */
@@ -105,6 +119,7 @@ final class Lane implements AutoCloseable {
     /** Interrupts the queries that are due, and refuses those that would wait too long. Call it periodically. */
     void enforceDeadlines() {
         admission.refuseExcessRequests();
+        fetchAdmission.refuseExcessRequests();
         openResults.forEach(ResultStream::interruptIfDue);
     }
 

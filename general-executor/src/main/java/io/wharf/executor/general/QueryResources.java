@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,13 +36,16 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     private final Lane lane;
     private final SharedVectors vectors = new SharedVectors();
     private final QueryScans scans;
+    private final BooleanSupplier admitFetch;
     private final List<PrintedQuery.Relation> relations = new ArrayList<>();
     private final List<PrintedQuery.Callback> callbacks = new ArrayList<>();
     private final Map<Integer, Function<RowBatch, ColumnVector>> evaluatorsByCallbackIndex = new HashMap<>();
     private boolean closed;
     private volatile boolean hasSideEffects;
 
-    QueryResources(Lane lane, DataFileCache fileCache) {
+    /** {@code admitFetch} decides on each miss before the first side effect. If it returns false, the query fails. */
+    QueryResources(Lane lane, DataFileCache fileCache, BooleanSupplier admitFetch) {
+        this.admitFetch = admitFetch;
         this.lane = lane;
         this.scans = new QueryScans(fileCache);
     }
@@ -126,6 +130,10 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
 
     @Override
     public CompletableFuture<WorkerMessage> startRead(WorkerMessage.ReadFile request) {
+        if (!hasSideEffects && scans.needsFetch(request) && !admitFetch.getAsBoolean()) {
+            return CompletableFuture.completedFuture(new WorkerMessage.Failure(
+                    new WharfException(SqlState.QUERY_CANCELED, "the query was not admitted to fetch blocks"), false));
+        }
         return scans.startRead(request);
     }
 

@@ -47,6 +47,11 @@ final class QueryScans implements AutoCloseable {
                 .toList();
     }
 
+    boolean needsFetch(WorkerMessage.ReadFile request) {
+        ScanFile file = filesByPath.get(request.path());
+        return file != null && file.scan.needsFetch(file.index, request.range());
+    }
+
     /** The result is the response, and never fails. */
     CompletableFuture<WorkerMessage> startRead(WorkerMessage.ReadFile request) {
         ScanFile file = filesByPath.get(request.path());

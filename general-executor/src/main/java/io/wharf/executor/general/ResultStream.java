@@ -3,6 +3,7 @@ package io.wharf.executor.general;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BatchQueue;
 import io.wharf.data.vector.RowBatch;
@@ -30,6 +31,7 @@ final class ResultStream implements RowStream {
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final Lane lane;
+    private final AdmissionQueue admission;
     private final DataFileCache fileCache;
     private final Cancellation cancellation;
     private final BatchQueue buffer = new BatchQueue(List.of());
@@ -45,11 +47,14 @@ final class ResultStream implements RowStream {
     private boolean timedOut;
     private volatile long deadlineNanos = NO_DEADLINE;
     private volatile BooleanSupplier hasSideEffects = () -> false;
+    private boolean allowsFetches = true;
+    private boolean fetchRefused;
     private long lastReadNanos;
 
-    ResultStream(Lane lane, DataFileCache fileCache, Cancellation cancellation) {
+    ResultStream(Lane lane, AdmissionQueue admission, DataFileCache fileCache, Cancellation cancellation) {
         this.fileCache = fileCache;
         this.lane = lane;
+        this.admission = admission;
         this.cancellation = cancellation;
     }
 
@@ -65,7 +70,7 @@ final class ResultStream implements RowStream {
             boolean orderPreserved,
             @Nullable Duration timeout) {
         Supplier<WorkerMessage> prepareRequest = () -> {
-            QueryResources resources = new QueryResources(lane, fileCache);
+            QueryResources resources = new QueryResources(lane, fileCache, this::admitFetch);
             releaseActions.push(resources::close);
             hasSideEffects = resources::hasSideEffects;
             PrintedQuery query = resources.createQuery(printer.apply(resources), types);
@@ -81,10 +86,34 @@ final class ResultStream implements RowStream {
             return new WorkerMessage.StartQuery(query, orderPreserved);
         };
         lane.runWithRerun(cancellation, () -> fillBuffer(false, prepareRequest));
+        if (!allowFetches()) {
+            close();
+            throw new WharfException(SqlState.QUERY_CANCELED, "a read of the query was refused");
+        }
         if (clearDeadline() && source != null) {
             close();
             throw new WharfException(SqlState.QUERY_CANCELED, "the query exceeded the timeout " + timeout);
         }
+    }
+
+    /** Makes {@link #startQuery} fail if it needs a block that is not cached. */
+    synchronized void forbidFetches() {
+        allowsFetches = false;
+    }
+
+    synchronized boolean isFetchRefused() {
+        return fetchRefused;
+    }
+
+    private synchronized boolean admitFetch() {
+        fetchRefused |= !allowsFetches;
+        return allowsFetches;
+    }
+
+    /** Returns false if a fetch was already refused, perhaps one that DuckDB started after the first rows. */
+    private synchronized boolean allowFetches() {
+        allowsFetches = true;
+        return !fetchRefused;
     }
 
     /** Returns whether {@link #startQuery} was interrupted for exceeding its timeout. */
@@ -170,7 +199,7 @@ final class ResultStream implements RowStream {
         Thread.interrupted();
         lock.lock();
         try {
-            lane.getAdmission().runWithPermit(isAdmitted, cancellation, () -> {
+            admission.runWithPermit(isAdmitted, cancellation, () -> {
                 WorkerMessage request = prepareRequest.get();
                 WorkerMessage.Rows rows = Objects.requireNonNull(source).apply(request);
                 rows.batches().forEach(buffer::addBatch);

@@ -3,17 +3,23 @@ package io.wharf.executor.general;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.cache.ReadStatistics;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +114,70 @@ class ColdScanTest {
             assertThat(warmReads.measureReads(() -> database.runQuery(sql))).isEqualTo(expected);
             assertThat(warmReads.getFetchedBytes()).isZero();
             assertThat(warmReads.getReadBytes()).isGreaterThan(columnBytes * 8 / 10);
+        }
+    }
+
+    @Test
+    void readsAheadButNotInSkippedRowGroups(@TempDir Path directory) {
+        try (TestDatabase database = new TestDatabase(directory, 1 << 30, 1_000_000, settings -> settings)) {
+            database.executeStatement("CREATE TABLE t (id int, a float8)");
+            database.executeStatement("INSERT INTO t SELECT i, random() FROM generate_series(1, 1900000) i");
+            database.clearCache();
+            ReadStatistics reads = new ReadStatistics();
+            assertThat(reads.measureReads(() ->
+                            database.runQuery("SELECT count(DISTINCT a) FROM t WHERE id BETWEEN 300001 AND 300100")))
+                    .isEqualTo("100");
+            assertThat(reads.getFetchedBytes()).isBetween(500_000L, 1_500_000L);
+
+            AtomicInteger runningCount = new AtomicInteger();
+            AtomicInteger maxRunningCount = new AtomicInteger();
+            database.setFetchListener(() -> {
+                maxRunningCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(30));
+                runningCount.decrementAndGet();
+            });
+            assertThat(database.runQuery("SELECT sum(a) > 0 FROM t")).isEqualTo(database.runQuery("SELECT true"));
+            assertThat(maxRunningCount).hasValueGreaterThan(1);
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void queriesThatWaitForTheStoreTakeNoPermitsOfCachedOnes(@TempDir Path directory) {
+        CountDownLatch stallEnd = new CountDownLatch(1);
+        try (TestDatabase database = new TestDatabase(
+                directory,
+                settings -> new GeneralExecutorSettings(
+                        settings.spillDirectory(),
+                        settings.light(),
+                        settings.heavy(),
+                        settings.maxLightRowCount(),
+                        Duration.ofHours(1),
+                        settings.stalledResultTimeout()))) {
+            for (String table : List.of("cold1", "cold2", "warm")) {
+                database.executeStatement("CREATE TABLE " + table + " (id int)");
+                database.executeStatement("INSERT INTO " + table + " SELECT generate_series(1, 2000)");
+            }
+            database.clearCache();
+            String expected = database.runQuery("SELECT sum(id) FROM warm");
+            // The light lane has two permits.
+            CountDownLatch stalledQueries = new CountDownLatch(2);
+            database.setFetchListener(() -> {
+                stalledQueries.countDown();
+                Uninterruptibles.awaitUninterruptibly(stallEnd);
+            });
+            List<CompletableFuture<String>> results = Stream.of("cold1", "cold2")
+                    .map(table -> CompletableFuture.supplyAsync(
+                            () -> database.runQuery("SELECT sum(id) FROM " + table), Thread::startVirtualThread))
+                    .toList();
+            Uninterruptibles.awaitUninterruptibly(stalledQueries);
+
+            assertThat(database.runQuery("SELECT sum(id) FROM warm")).isEqualTo(expected);
+
+            stallEnd.countDown();
+            assertThat(results).allMatch(result -> result.join().equals(expected));
+        } finally {
+            stallEnd.countDown();
         }
     }
 

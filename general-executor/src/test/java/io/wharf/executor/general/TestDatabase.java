@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import com.google.common.reflect.Reflection;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
@@ -22,6 +23,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.parser.Parser;
 import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
@@ -48,6 +50,8 @@ final class TestDatabase implements AutoCloseable {
     private DatabaseState state;
     private SessionContext session = new FixedSession(ZoneOffset.UTC);
 
+    private volatile Runnable fetchListener = () -> {};
+
     TestDatabase(Path directory, UnaryOperator<GeneralExecutorSettings> adjustSettings) {
         this(directory, 1 << 30, adjustSettings);
     }
@@ -61,7 +65,14 @@ final class TestDatabase implements AutoCloseable {
         duckDb = DuckDbInstance.open(
                 new DuckDbSettings(1, 1 << 30, directory.resolve("spill"), List.of(directory), false));
         storage = new TableStorage(
-                store, duckDb, new TableStorage.Options(directory, cacheBytes, 2, 1 << 28, 1000, 1000, fileRowCount));
+                Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                    if (method.getName().equals("getRanges")) {
+                        fetchListener.run();
+                    }
+                    return method.invoke(store, arguments);
+                }),
+                duckDb,
+                new TableStorage.Options(directory, cacheBytes, 2, 1 << 28, 1000, 1000, fileRowCount));
         executor = new GeneralExecutor(
                 storage.getFileCache(),
                 adjustSettings.apply(GeneralExecutorSettings.createDefault(directory, 2, 1 << 30)));
@@ -84,8 +95,8 @@ final class TestDatabase implements AutoCloseable {
         return storage.getCacheSizeBytes();
     }
 
-    TableStorage getStorage() {
-        return storage;
+    void setFetchListener(Runnable listener) {
+        fetchListener = listener;
     }
 
     void clearCache() {

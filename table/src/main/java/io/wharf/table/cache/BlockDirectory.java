@@ -265,11 +265,11 @@ final class BlockDirectory implements AutoCloseable {
         changeObject(object, () -> removeObject(object));
     }
 
-    /** Evicts blocks until the disk has its reserve, or the cache its minimum size. */
+    /** Evicts blocks until the disk has its reserve, or the cache its minimum size beside the indexes in use. */
     void releaseDiskSpace() {
         limitBytes = Math.clamp(
                 getSizeBytes() + DiskReserve.measureUnreservedBytes(directory, capacityBytes, MAX_RESERVED_DISK_BYTES),
-                capacityBytes / MIN_SIZE_DIVISOR,
+                Math.min(capacityBytes, capacityBytes / MIN_SIZE_DIVISOR + measureUsedIndexBytes()),
                 capacityBytes);
         evictExcess();
     }

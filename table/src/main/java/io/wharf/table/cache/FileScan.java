@@ -5,13 +5,16 @@ import io.wharf.table.DataFile;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.StoredFile;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's side of a scan that another process runs on {@link ScannedFile}s. It serves the misses, and reads ahead in each
@@ -27,6 +30,9 @@ public final class FileScan implements AutoCloseable {
 
     /** The row groups that are read ahead for each consecutive one before the miss. */
     private static final int READ_AHEAD_FACTOR = 2;
+
+    /** Consecutive row groups of one file. */
+    private record GroupRange(int fileIndex, int startGroup, int endGroup) {}
 
     private final BlockCache cache;
     private final List<StoredFile> files;
@@ -60,6 +66,15 @@ public final class FileScan implements AutoCloseable {
                         .getPath(file.getObjectKey(), file.getSizeBytes())
                         .toString(),
                 file.getSizeBytes());
+    }
+
+    /** Returns whether {@link #readMissingRange} needs a fetch, or {@link #loadChecksums} if {@code range} is null. */
+    public boolean needsFetch(int fileIndex, @Nullable ByteRange range) {
+        ObjectReference object = getObject(fileIndex);
+        return range != null
+                ? !cache.selectMissingBlocks(object, List.of(range)).isEmpty()
+                : cache.findMetadata(object, BlockChecksums.class) == null
+                        && needsFetch(fileIndex, new ByteRange(object.getTrailerOffset(), 1));
     }
 
     public CompletableFuture<BlockChecksums> loadChecksums(int fileIndex) {
@@ -117,39 +132,52 @@ public final class FileScan implements AutoCloseable {
         PagedFile file = PagedFile.openFile(cache, files.get(fileIndex), ReadKind.SCAN);
         long maxBytes =
                 Math.min(MAX_READ_AHEAD_BYTES, cache.getDirectory().getWindowCapacityBytes() / CONCURRENT_SCAN_COUNT);
+        // The first row group is full, unless it is the only one.
+        long groupBytes = file.listChunks(columns, 0, 1).stream()
+                .mapToLong(ByteRange::length)
+                .sum();
+        int maxGroupCount = (int) Math.min(MAX_READ_AHEAD_GROUP_COUNT, maxBytes / Math.max(1, groupBytes));
+        Map<GroupRange, List<ColumnDefinition>> columnsByRange = new LinkedHashMap<>();
         for (int group = 0; group < PagedFile.countRowGroups(files.get(fileIndex)); group++) {
             for (ColumnDefinition column : columns) {
-                if (file.listChunks(List.of(column), group, group + 1).stream().anyMatch(missedRange::overlapsRange)) {
-                    // The first row group is full, unless it is the only one.
-                    long groupBytes = file.listChunks(columns, 0, 1).stream()
-                            .mapToLong(ByteRange::length)
-                            .sum();
-                    recordMiss(column, firstGroups[fileIndex] + group, (int)
-                            Math.min(MAX_READ_AHEAD_GROUP_COUNT, maxBytes / groupBytes));
+                List<ByteRange> chunks = file.listChunks(List.of(column), group, group + 1);
+                if (chunks.stream().anyMatch(missedRange::overlapsRange)) {
+                    boolean isFetched = chunks.getLast().getEndOffset() <= missedRange.getEndOffset();
+                    recordMiss(column, firstGroups[fileIndex] + group, isFetched, maxGroupCount)
+                            .forEach(range -> columnsByRange
+                                    .computeIfAbsent(range, _ -> new ArrayList<>())
+                                    .add(column));
                 }
             }
         }
+        columnsByRange.forEach(this::prefetchChunks);
     }
 
-    private synchronized void recordMiss(ColumnDefinition column, int group, int maxGroupCount) {
+    /** Returns the row groups to read ahead. With {@code isFetched}, the miss itself fetches the rest of the chunk of {@code group}. */
+    private synchronized List<GroupRange> recordMiss(
+            ColumnDefinition column, int group, boolean isFetched, int maxGroupCount) {
         BitSet requested = requestedGroupsByColumn.computeIfAbsent(column, _ -> new BitSet());
+        requested.set(group, isFetched || requested.get(group));
         int precedingCount = group - 1 - requested.previousClearBit(group - 1);
         int endGroup = Math.min(
                 firstGroups[files.size()], group + 1 + Math.min(maxGroupCount, READ_AHEAD_FACTOR * precedingCount));
+        List<GroupRange> ranges = new ArrayList<>();
         for (int start = requested.nextClearBit(group); start < endGroup; start = requested.nextClearBit(start)) {
             int searchResult = Arrays.binarySearch(firstGroups, start);
             int fileIndex = searchResult < 0 ? -searchResult - 2 : searchResult;
             int end = Math.min(endGroup, firstGroups[fileIndex + 1]);
             requested.set(start, end);
-            prefetchChunks(files.get(fileIndex), column, start - firstGroups[fileIndex], end - firstGroups[fileIndex]);
+            ranges.add(new GroupRange(fileIndex, start - firstGroups[fileIndex], end - firstGroups[fileIndex]));
         }
+        return ranges;
     }
 
-    private void prefetchChunks(StoredFile file, ColumnDefinition column, int startGroup, int endGroup) {
+    private void prefetchChunks(GroupRange range, List<ColumnDefinition> missedColumns) {
+        StoredFile file = files.get(range.fileIndex);
         if (file.isPaged()) {
             startPrefetch(() -> {
                 var _ = PagedFile.openFile(cache, file, ReadKind.SCAN)
-                        .prefetchChunks(List.of(column), startGroup, endGroup, () -> closed);
+                        .prefetchChunks(missedColumns, range.startGroup, range.endGroup, () -> closed);
             });
         }
     }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -140,7 +141,7 @@ public final class MappedIndexes {
         });
     }
 
-    /** If the disk is full, it evicts half of the cache and runs {@code creator} once more. */
+    /** Runs {@code creator} once more after a failure of the disk. If that was full, half of the cache is evicted first. */
     private KeyIndex createIndex(BlockCache.FileCreator creator, Supplier<KeyIndex> reloader) {
         BlockDirectory.FileTask<KeyIndex> task = path -> {
             ObjectReference content = creator.createFile(path);
@@ -149,7 +150,8 @@ public final class MappedIndexes {
         try {
             return directory.runWithTemporaryFile(task);
         } catch (WharfException exception) {
-            if (exception.getSqlState() != SqlState.DISK_FULL) {
+            if (!Set.of(SqlState.DISK_FULL, SqlState.IO_ERROR, SqlState.DATA_CORRUPTED)
+                    .contains(exception.getSqlState())) {
                 throw exception;
             }
             return directory.runWithTemporaryFile(task);

@@ -91,7 +91,7 @@ public final class ObjectTrailer {
         return content.getInt(Integer.BYTES * (1 + index));
     }
 
-    /** Throws XX001 unless {@code blocks} are the content of {@code range}, which consists of whole blocks. */
+    /** Throws XX001 unless {@code blocks} are the content of {@code range}, which starts at a block boundary. */
     void verifyBlocks(ByteRange range, ByteBuffer blocks) {
         for (int index = 0; index < range.length(); index += BLOCK_BYTES) {
             long offset = range.offset() + index;
