@@ -1,9 +1,12 @@
 package io.wharf.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.AccessList;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,35 +33,38 @@ public record AccessPolicy(
         Map<String, AccessList> accessLists,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PendingPolicy pendingPolicy,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DatabaseSetting> unappliedSettings,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recentChangeIds) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recentChangeIds,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SessionDefault> sessionDefaults)
+        implements JsonObjects.Versioned {
     public static final AccessPolicy EMPTY = new AccessPolicy(Map.of(), Map.of());
 
     private static final int MAX_RECENT_CHANGE_COUNT = 64;
 
-    /** Both lists are optional in the stored object. */
+    /** The lists are optional in the stored object. */
     public AccessPolicy {
         unappliedSettings = Objects.requireNonNullElse(unappliedSettings, List.of());
         recentChangeIds = Objects.requireNonNullElse(recentChangeIds, List.of());
+        sessionDefaults = Objects.requireNonNullElse(sessionDefaults, List.of());
     }
 
     public AccessPolicy(Map<String, Role> roles, Map<String, AccessList> accessLists) {
-        this(roles, accessLists, null, List.of(), List.of());
+        this(roles, accessLists, null, List.of(), List.of(), List.of());
     }
 
     public AccessPolicy withPendingPolicy(@Nullable PendingPolicy pending) {
-        return new AccessPolicy(roles, accessLists, pending, unappliedSettings, recentChangeIds);
+        return new AccessPolicy(roles, accessLists, pending, unappliedSettings, recentChangeIds, sessionDefaults);
     }
 
     public AccessPolicy withAccessLists(Map<String, AccessList> newLists) {
-        return new AccessPolicy(roles, newLists, null, unappliedSettings, recentChangeIds);
+        return new AccessPolicy(roles, newLists, null, unappliedSettings, recentChangeIds, sessionDefaults);
     }
 
     private AccessPolicy withRoles(Map<String, Role> newRoles) {
-        return new AccessPolicy(newRoles, accessLists, null, unappliedSettings, recentChangeIds);
+        return new AccessPolicy(newRoles, accessLists, null, unappliedSettings, recentChangeIds, sessionDefaults);
     }
 
     public AccessPolicy withSettings(List<DatabaseSetting> settings) {
-        return new AccessPolicy(roles, accessLists, pendingPolicy, settings, recentChangeIds);
+        return new AccessPolicy(roles, accessLists, pendingPolicy, settings, recentChangeIds, sessionDefaults);
     }
 
     public AccessPolicy addSettings(List<DatabaseSetting> settings) {
@@ -89,13 +95,47 @@ public record AccessPolicy(
                 unappliedSettings,
                 Stream.concat(Stream.of(changeId), recentChangeIds.stream())
                         .limit(MAX_RECENT_CHANGE_COUNT)
-                        .toList());
+                        .toList(),
+                sessionDefaults);
     }
 
     /** Returns whether {@link #recentChangeIds} lists every change that follows those of {@code earlier}. */
     public boolean listsAllChangesSince(AccessPolicy earlier) {
         return recentChangeIds.size() < MAX_RECENT_CHANGE_COUNT
                 || !Collections.disjoint(recentChangeIds, earlier.recentChangeIds);
+    }
+
+    @Override
+    public int getFormatVersion() {
+        if (!sessionDefaults.isEmpty()) {
+            return FormatFeature.SESSION_DEFAULTS.getFormatVersion();
+        }
+        return pendingPolicy == null
+                ? ClusterFormat.INITIAL_VERSION
+                : pendingPolicy.policy().getFormatVersion();
+    }
+
+    public AccessPolicy putDefault(SessionDefault newEntry) {
+        return withDefaults(Stream.concat(sessionDefaults.stream(), Stream.of(newEntry))
+                .map(entry ->
+                        entry.scope().equals(newEntry.scope()) && entry.key().equals(newEntry.key()) ? newEntry : entry)
+                .distinct());
+    }
+
+    public AccessPolicy removeDefaults(Predicate<SessionDefault> filter) {
+        return withDefaults(sessionDefaults.stream().filter(filter.negate()));
+    }
+
+    private AccessPolicy withDefaults(Stream<SessionDefault> defaults) {
+        return new AccessPolicy(roles, accessLists, null, unappliedSettings, recentChangeIds, defaults.toList());
+    }
+
+    /** Returns the initial parameter values of a session, by key. {@code databaseId} is null for a session without a database. */
+    public Map<String, String> resolveDefaults(String roleId, @Nullable String databaseId) {
+        return sessionDefaults.stream()
+                .filter(entry -> entry.scope().includesSession(roleId, databaseId))
+                .sorted(Comparator.comparingInt(entry -> entry.scope().getPrecedence()))
+                .collect(Collectors.toMap(SessionDefault::key, SessionDefault::value, (_, overriding) -> overriding));
     }
 
     public Optional<Role> findRole(String name) {
@@ -126,14 +166,17 @@ public record AccessPolicy(
         return withRoles(newRoles);
     }
 
-    /** Removes a role and the memberships in it. */
+    /** Removes a role, its defaults and the memberships in it. */
     public AccessPolicy removeRole(String name) {
         Map<String, Role> newRoles = new TreeMap<>(roles);
         newRoles.remove(name);
         newRoles.replaceAll((_, role) -> role.withParentRoles(role.parentRoles().stream()
                 .filter(parentName -> !parentName.equals(name))
                 .collect(Collectors.toUnmodifiableSet())));
-        return withRoles(newRoles);
+        return withRoles(newRoles)
+                .removeDefaults(entry -> findRole(name)
+                        .filter(role -> role.id().equals(entry.scope().roleId()))
+                        .isPresent());
     }
 
     public AccessPolicy putAccessList(String objectKey, AccessList accessList) {

@@ -3,6 +3,8 @@ package io.wharf.common;
 /** A stored format or message that the releases below its {@link ClusterFormat} version cannot read. */
 public enum FormatFeature {
     STORED_INDEXES(2, "a stored index"),
+    LOCKS(2, "a lock or an exported snapshot"),
+    SESSION_DEFAULTS(2, "a parameter default of a role or database"),
 
     VOTE_BATCHES(2, "a batch of storage votes"),
 

@@ -48,4 +48,19 @@ public interface SessionContext {
     default long takeCounterNumber(long counterId) {
         throw WharfException.createUnsupported("generating an identity value outside a session");
     }
+
+    /** Takes an advisory lock for the session or for its transaction. Returns false if that needs a wait and {@code waits} is false. */
+    default boolean acquireLock(LockRequest request, boolean untilTransactionEnd, boolean waits) {
+        throw WharfException.createUnsupported("an advisory lock outside a session");
+    }
+
+    /** Releases a session-level advisory lock once, or all of them if {@code request} is null. Returns false if it was not held. */
+    default boolean releaseLock(@Nullable LockRequest request) {
+        throw WharfException.createUnsupported("an advisory lock outside a session");
+    }
+
+    /** Returns the id under which other sessions can import the transaction's snapshot until it ends. */
+    default String exportSnapshot() {
+        throw WharfException.createUnsupported("pg_export_snapshot outside a session");
+    }
 }

@@ -16,6 +16,8 @@ import io.wharf.engine.api.RunningStatement;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.lock.LockService;
+import io.wharf.engine.session.AdministrativeSessions;
 import io.wharf.engine.session.NodeServices;
 import io.wharf.engine.session.RedactingExecutor;
 import io.wharf.engine.session.Session;
@@ -76,6 +78,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new SessionMemory(options.sessionLimits()),
                 new PolicyCache(new PolicyCommitter(catalog, commitService)),
                 new TemporarySchemas(catalog, commitService),
+                new LockService(catalog, commitService),
                 sessions,
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
@@ -125,8 +128,8 @@ public final class Engine implements SqlService, AutoCloseable {
     public SqlSession openSession(
             String userName, String databaseName, int processId, Map<String, String> settings, SessionClient client) {
         try {
-            SessionDatabase database =
-                    new SessionDatabase(services.commitService().openDatabase(databaseName), combiners);
+            SessionDatabase database = new SessionDatabase(
+                    AdministrativeSessions.openDatabase(services, userName, databaseName), databaseName, combiners);
             accessMigration.startMigration(database.getDatabase());
             return new Session(services, database, userName, processId, settings, client);
         } catch (StoreUnavailableException e) {
@@ -160,5 +163,6 @@ public final class Engine implements SqlService, AutoCloseable {
     public void close() {
         timer.shutdownNow();
         services.temporarySchemas().close();
+        services.locks().close();
     }
 }

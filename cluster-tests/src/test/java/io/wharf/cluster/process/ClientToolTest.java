@@ -7,11 +7,15 @@ import static org.awaitility.Awaitility.await;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,9 +41,47 @@ class ClientToolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"test_psycopg.py", "test_sqlalchemy_pandas.py"})
+    @ValueSource(strings = {"test_asyncpg.py", "test_psycopg.py", "test_sqlalchemy_pandas.py"})
     void pythonScriptPasses(String scriptName) {
         runScript(Programs.getToolProgram("WHARF_PYTHON_BIN", "python"), scriptName);
+    }
+
+    @Test
+    void flywayAppliesEachMigrationOnceFromTwoNodes(@TempDir Path directory) throws Exception {
+        cluster.runClient(NODE, "", "createdb", "--owner=admin", "migrated").getCheckedOutput();
+        Files.writeString(
+                directory.resolve("V1__create.sql"), "CREATE TABLE parcels (id serial PRIMARY KEY, weight int);");
+        Files.writeString(
+                directory.resolve("V2__fill.sql"),
+                "ALTER TABLE parcels ADD note text; INSERT INTO parcels (weight) VALUES (5);");
+        Files.writeString(
+                directory.resolve("R__views.sql"),
+                "CREATE OR REPLACE VIEW heavy AS SELECT * FROM parcels WHERE weight > 1;");
+
+        CompletableFuture<Integer> otherCount = CompletableFuture.supplyAsync(
+                () -> createFlyway("ingest-0", directory).migrate().migrationsExecuted, Thread::startVirtualThread);
+        Flyway flyway = createFlyway(NODE, directory);
+        assertThat(flyway.migrate().migrationsExecuted + otherCount.get()).isEqualTo(3);
+        flyway.validate();
+        try (Connection connection = cluster.openConnection(NODE, "migrated")) {
+            assertThat(TestCluster.queryLong(connection, "SELECT count(*) FROM heavy"))
+                    .isOne();
+        }
+
+        cluster.runClient(NODE, "", "dropdb", "migrated").getCheckedOutput();
+    }
+
+    private static Flyway createFlyway(String nodeId, Path migrationDirectory) {
+        Map<String, String> environment = cluster.createClientEnvironment(nodeId);
+        return Flyway.configure()
+                .dataSource(
+                        "jdbc:postgresql://%s:%s/migrated"
+                                .formatted(environment.get("PGHOST"), environment.get("PGPORT")),
+                        environment.get("PGUSER"),
+                        environment.get("PGPASSWORD"))
+                .locations("filesystem:" + migrationDirectory)
+                .cleanDisabled(false)
+                .load();
     }
 
     @Test
@@ -88,7 +130,7 @@ class ClientToolTest {
                 """))
                 .contains(
                         "public|rates|table|admin=arwdD/admin\nanalysts=rw/admin|",
-                        "maria|analysts|INHERIT|",
+                        "maria|analysts|INHERIT, SET|",
                         "admin=CTc/admin\n=c/admin|",
                         "statement_timeout|1min",
                         "rate|numeric");

@@ -74,6 +74,10 @@ public final class ManifestLog {
         return databasePrefix + "takeovers";
     }
 
+    public String getLockTableKey() {
+        return databasePrefix + "locks";
+    }
+
     public String getEntryPrefix() {
         return entryPrefix;
     }

@@ -12,6 +12,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.binder.Binder;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PrivilegeChange;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -35,6 +37,7 @@ final class AccessEditPlanner {
     private final Securable database;
     private final StatementChecker checker;
     private final Map<AccessKey, AccessList> updatedLists = new LinkedHashMap<>();
+    private final List<SchemaChange> creations = new ArrayList<>();
     private final List<SchemaChange> drops = new ArrayList<>();
     private final List<String> notices = new ArrayList<>();
 
@@ -70,10 +73,11 @@ final class AccessEditPlanner {
             case AccessEdit.SetRelationOwner edit -> setRelationOwner(edit);
             case AccessEdit.SetSchemaOwner edit ->
                 transferSchema(edit.schemaName(), user.resolveOwnRole(edit.ownerName()));
+            case AccessEdit.CreateOwnedSchema edit -> createSchema(edit);
             case AccessEdit.ReassignOwned edit -> reassignOwned(edit);
             case AccessEdit.DropOwned edit -> dropOwned(edit);
         }
-        List<SchemaChange> changes = new ArrayList<>();
+        List<SchemaChange> changes = new ArrayList<>(creations);
         updatedLists.forEach((key, list) -> {
             // The defaults of one schema only add privileges.
             boolean removed = key instanceof AccessKey.DefaultPrivileges defaults
@@ -85,6 +89,17 @@ final class AccessEditPlanner {
         });
         changes.addAll(drops);
         return new Command.ChangeSchema(command.getCommandTag(), changes, notices);
+    }
+
+    private void createSchema(AccessEdit.CreateOwnedSchema edit) {
+        Role owner = user.resolveOwnRole(edit.ownerName());
+        user.requirePrivilege(database, Privilege.CREATE);
+        String name = Objects.requireNonNullElse(edit.schemaName(), owner.name());
+        Command.ChangeSchema creation = Binder.bindCreateSchema(name, edit.ifNotExists(), environment);
+        notices.addAll(creation.notices());
+        if (creations.addAll(creation.changes())) {
+            updatedLists.put(new AccessKey.Schema(name), new AccessList(owner.id(), Map.of()));
+        }
     }
 
     private void changeRelationPrivileges(PrivilegeChange change, List<RelationDefinition> relations) {

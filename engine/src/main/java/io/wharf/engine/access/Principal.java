@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Principal {
     private final AccessPolicy policy;
     private final String roleName;
+    private final String sessionUserName;
     private final Set<String> effectiveRoles;
     /** The ids of the effective roles, and PUBLIC. */
     private final Set<String> granteeIds = new HashSet<>(Set.of(AccessList.PUBLIC));
@@ -24,6 +25,12 @@ public final class Principal {
     private final boolean superuser;
 
     public Principal(AccessPolicy policy, String roleName) {
+        this(policy, roleName, roleName);
+    }
+
+    /** The rights of a session of {@code sessionUserName} after SET ROLE. */
+    Principal(AccessPolicy policy, String roleName, String sessionUserName) {
+        this.sessionUserName = sessionUserName;
         this.policy = policy;
         this.roleName = roleName;
         this.effectiveRoles = policy.getEffectiveRoles(roleName);
@@ -44,17 +51,27 @@ public final class Principal {
         return roleName;
     }
 
+    String getSessionUserName() {
+        return sessionUserName;
+    }
+
     public String getRoleId() {
         return RoleEditor.getRole(policy, roleName).id();
     }
 
     /** Returns the role that this user's statement names {@code name}, or throws 42704. */
     Role resolveRole(String name) {
-        return RoleEditor.getRole(policy, name.equals(AccessEdit.CURRENT_USER) ? roleName : name);
+        return RoleEditor.getRole(
+                policy,
+                switch (name) {
+                    case AccessEdit.CURRENT_USER -> roleName;
+                    case AccessEdit.SESSION_USER -> sessionUserName;
+                    default -> name;
+                });
     }
 
     /** As {@link #resolveRole}, for a role of which this one must be a member. */
-    Role resolveOwnRole(String name) {
+    public Role resolveOwnRole(String name) {
         Role role = resolveRole(name);
         if (!actsAs(role.name())) {
             throw createDenial("must be a member of role \"%s\"".formatted(role.name()));

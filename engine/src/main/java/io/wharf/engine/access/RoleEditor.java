@@ -3,14 +3,17 @@ package io.wharf.engine.access;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.catalog.SessionDefault;
+import io.wharf.catalog.Topology;
 import io.wharf.commit.Database;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.settings.Setting;
+import io.wharf.engine.settings.Settings;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessCommand.RoleOptions;
-import io.wharf.sql.command.AccessEdit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +66,7 @@ public final class RoleEditor {
     /** Any user may change their own password. */
     public void alterRole(AccessCommand.AlterRole command) {
         RoleOptions options = command.options();
-        String name = command.name().equals(AccessEdit.CURRENT_USER) ? user.getRoleName() : command.name();
+        String name = user.resolveRole(command.name()).name();
         if (!name.equals(user.getRoleName())
                 || options.superuser() != null
                 || options.canLogin() != null
@@ -90,6 +93,8 @@ public final class RoleEditor {
                 noticeConsumer.accept("role \"%s\" does not exist, skipping".formatted(name));
             } else if (getRole(user.getPolicy(), name).name().equals(user.getRoleName())) {
                 throw new WharfException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+            } else if (name.equals(user.getSessionUserName())) {
+                throw new WharfException(SqlState.OBJECT_IN_USE, "session user cannot be dropped");
             } else {
                 for (Database database : databases) {
 
@@ -109,6 +114,53 @@ public final class RoleEditor {
             }
             return requireAdministrator(updated);
         });
+    }
+
+    /** Users may change their own defaults, and owners those of their databases. */
+    public void changeDefault(AccessCommand.ChangeDefault command, Topology topology) {
+        String roleId = command.roleName() == null
+                ? null
+                : user.resolveRole(command.roleName()).id();
+        String databaseName = command.databaseName();
+        Securable database = databaseName == null ? null : GrantEditor.resolveDatabase(topology, databaseName);
+        if (roleId == null && database != null) {
+            user.requireOwnership(database);
+        } else if (!user.getRoleId().equals(roleId)) {
+            user.requireSuperuser("alter role");
+        }
+        SessionDefault.Scope scope = new SessionDefault.Scope(
+                roleId,
+                databaseName == null
+                        ? null
+                        : topology.findDatabase(databaseName).orElseThrow().id());
+        if (command.settingName() == null) {
+            policies.updatePolicy(policy ->
+                    policy.removeDefaults(entry -> entry.scope().equals(scope) && mayChangeDefault(entry.key())));
+            return;
+        }
+        Setting setting = Settings.getSetting(command.settingName());
+        String key = setting.getKey();
+        if (!mayChangeDefault(key)) {
+            user.requireSuperuser("set parameter \"%s\"".formatted(key));
+        }
+        if (command.values().isEmpty()) {
+            policies.updatePolicy(policy -> policy.removeDefaults(
+                    entry -> entry.scope().equals(scope) && entry.key().equals(key)));
+            return;
+        }
+        String value =
+                setting.normalizer().normalizeValue(setting.name(), Settings.joinArguments(setting, command.values()));
+        if (key.equals(Settings.TRANSACTION_ISOLATION) || key.equals(Settings.TRANSACTION_READ_ONLY)) {
+            throw WharfException.createUnsupported("a default of " + key).withHint("Set default_" + key + ".");
+        } else if (key.equals(Settings.ROLE) && !value.equals(Settings.NO_ROLE)) {
+            Role _ = user.resolveOwnRole(value);
+        }
+        policies.updatePolicy(policy -> policy.putDefault(new SessionDefault(scope, key, value)));
+    }
+
+    /** As in PostgreSQL, only a superuser changes the default of a custom parameter. */
+    private boolean mayChangeDefault(String key) {
+        return user.isSuperuser() || !key.contains(".");
     }
 
     public void changeMembership(AccessCommand.ChangeMembership command) {

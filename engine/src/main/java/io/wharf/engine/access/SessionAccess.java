@@ -8,6 +8,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.LockMode;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -24,6 +25,8 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +42,8 @@ public final class SessionAccess {
     private final String groupName;
     private final Predicate<String> temporarySchemaFilter;
     private final SessionDatabase snapshots;
+    /** After SET ROLE, the access of the user who logged in. Otherwise null. */
+    private final @Nullable SessionAccess login;
     /** The session ends with its role, even if another role takes the name. */
     private final String roleId;
 
@@ -59,6 +64,7 @@ public final class SessionAccess {
             String groupName,
             Predicate<String> temporarySchemaFilter) {
         this.policies = policies;
+        this.login = null;
         this.snapshots = snapshots;
         this.database = Securable.createForDatabase(
                 snapshots.getDatabase().getId(), snapshots.getDatabase().getName());
@@ -75,6 +81,43 @@ public final class SessionAccess {
         this.predatesMigration = AccessMigration.isPending(principal.getPolicy(), database);
         // The head has every list that the policy no longer has.
         snapshots.acquireSnapshot(true).close();
+    }
+
+    private SessionAccess(SessionAccess login, Role role) {
+        this.login = login;
+        this.policies = login.policies;
+        this.snapshots = login.snapshots;
+        this.database = login.database;
+        this.groupName = login.groupName;
+        this.temporarySchemaFilter = login.temporarySchemaFilter;
+        this.predatesMigration = login.predatesMigration;
+        this.roleId = role.id();
+        this.principal = new Principal(login.principal.getPolicy(), role.name(), login.principal.getRoleName());
+        // A snapshot that is already open may predate the user's membership, so it counts as taken without rights.
+        this.snapshotPrincipal = new Principal(AccessPolicy.EMPTY, role.name());
+    }
+
+    /** Returns the access of this user after SET ROLE. Throws 22023 if the role does not exist, and 42501 without a membership. */
+    public SessionAccess assumeRole(String roleName) {
+        Principal user = getPrincipal();
+        if (!user.actsAs(roleName) || user.getPolicy().findRole(roleName).isEmpty()) {
+            user = getCurrentPrincipal();
+        }
+        Role role = user.getPolicy()
+                .findRole(roleName)
+                .orElseThrow(() -> GrantEditor.createUndefined(SqlState.INVALID_PARAMETER_VALUE, "role", roleName));
+        requireMembership(user, roleName, role.id());
+        return role.id().equals(roleId) ? this : new SessionAccess(this, role);
+    }
+
+    private static void requireMembership(Principal user, String roleName, String roleId) {
+        if (!user.actsAsRoleId(roleId)
+                || user.getPolicy()
+                        .findRole(roleName)
+                        .filter(role -> role.id().equals(roleId))
+                        .isEmpty()) {
+            throw Principal.createDenial("permission denied to set role \"%s\"".formatted(roleName));
+        }
     }
 
     public String getRoleId() {
@@ -130,6 +173,24 @@ public final class SessionAccess {
         } catch (WharfException _) {
             new StatementChecker(getCurrentPrincipal(), this, readCurrentObjects(catalog, transaction, true))
                     .checkStatement(statement);
+        }
+    }
+
+    /** Throws 42501 unless the user may lock {@code relations} in {@code mode}. */
+    public void checkLocks(
+            Collection<RelationDefinition> relations, LockMode mode, SchemaCatalog catalog, Transaction transaction) {
+        StatementChecker checker =
+                new StatementChecker(getCurrentPrincipal(), this, readCurrentObjects(catalog, transaction, true));
+        Set<Privilege> privileges = EnumSet.of(Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE);
+        if (mode.compareTo(LockMode.ROW_EXCLUSIVE) <= 0) {
+            privileges.add(Privilege.INSERT);
+        }
+        if (mode == LockMode.ACCESS_SHARE) {
+            privileges.add(Privilege.SELECT);
+        }
+        for (RelationDefinition relation : relations) {
+            checker.requireSchemaUsage(relation);
+            checker.requireAnyPrivilege(relation, privileges);
         }
     }
 
@@ -214,7 +275,11 @@ public final class SessionAccess {
     }
 
     private Principal adoptPolicy(AccessPolicy policy) {
-        if (!policy.equals(principal.getPolicy())) {
+        if (login != null && !policy.equals(principal.getPolicy())) {
+            Principal user = login.adoptPolicy(policy);
+            requireMembership(user, principal.getRoleName(), roleId);
+            principal = new Principal(policy, principal.getRoleName(), user.getRoleName());
+        } else if (!policy.equals(principal.getPolicy())) {
             Principal candidate = new Principal(policy, principal.getRoleName());
             if (!policy.findRole(candidate.getRoleName())
                     .filter(role -> role.id().equals(roleId))

@@ -16,6 +16,7 @@ import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -101,6 +102,13 @@ final class StatementChecker {
             return true;
         } catch (WharfException _) {
             return false;
+        }
+    }
+
+    void requireAnyPrivilege(RelationDefinition relation, Set<Privilege> privileges) {
+        if (privileges.stream()
+                .noneMatch(privilege -> principal.hasPrivilege(objects.getRelation(relation), privilege))) {
+            requireRelationPrivilege(principal, relation, Collections.min(privileges));
         }
     }
 

@@ -38,7 +38,7 @@ record BatchExecutor(SessionState session) {
             StatementRun run, List<SqlSession.Execution> executions, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(((Write) plan.getCommand()).kind().name());
-        session.access.separateGenerators((Write) plan.getCommand());
+        session.getAccess().separateGenerators((Write) plan.getCommand());
         StatementBatch batch = new StatementBatch();
         for (SqlSession.Execution execution : executions) {
             batch.addExecution(

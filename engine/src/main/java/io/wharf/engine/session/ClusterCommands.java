@@ -9,6 +9,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.HistoryRetention;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
@@ -45,7 +46,7 @@ final class ClusterCommands {
     /** Returns the command tag. */
     String executeCommand(Command.Utility command) {
         return switch (command) {
-            case Command.CreateDatabase create -> runCommand("CREATE DATABASE", () -> createDatabase(create.name()));
+            case Command.CreateDatabase create -> runCommand("CREATE DATABASE", () -> createDatabase(create));
             case Command.DropDatabase drop -> runCommand("DROP DATABASE", () -> dropDatabase(drop));
             case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
             case Command.SetHistoryRetention set -> runCommand("ALTER DATABASE", () -> setHistoryRetention(set));
@@ -53,6 +54,15 @@ final class ClusterCommands {
                 runCommand("CREATE ROLE", () -> editRoles().createRole(create));
             case AccessCommand.AlterRole alter ->
                 runCommand("ALTER ROLE", () -> editRoles().alterRole(alter));
+            case AccessCommand.ChangeDefault change ->
+                runCommand(
+                        change.roleName() == null && change.databaseName() != null ? "ALTER DATABASE" : "ALTER ROLE",
+                        () -> {
+                            commitService.requireFeature(FormatFeature.SESSION_DEFAULTS);
+                            editRoles()
+                                    .changeDefault(
+                                            change, session.services.catalog().readTopology());
+                        });
             case AccessCommand.DropRoles drop ->
                 runCommand(
                         "DROP ROLE",
@@ -73,7 +83,7 @@ final class ClusterCommands {
 
     /** Executes the part of the staged {@code edit} that concerns databases and compute groups, if it has one. */
     void editOwnedObjects(AccessEdit edit) {
-        Principal user = session.access.getPrincipal();
+        Principal user = session.getAccess().getPrincipal();
         UnaryOperator<AccessPolicy> update = policy -> GrantEditor.editOwnedObjects(policy, user, edit);
         if (!update.apply(user.getPolicy()).equals(user.getPolicy())) {
             var _ = runCommand(
@@ -105,13 +115,13 @@ final class ClusterCommands {
     }
 
     private RoleEditor editRoles() {
-        return new RoleEditor(policies, session.access.getCurrentPrincipal());
+        return new RoleEditor(policies, session.getAccess().getCurrentPrincipal());
     }
 
     private GrantEditor editGrants() {
         return new GrantEditor(
                 policies,
-                session.access.getCurrentPrincipal(),
+                session.getAccess().getCurrentPrincipal(),
                 session.services.catalog().readTopology());
     }
 
@@ -121,20 +131,22 @@ final class ClusterCommands {
                 .toList();
     }
 
-    private void createDatabase(String name) {
-        Principal user = session.access.getCurrentPrincipal();
+    private void createDatabase(Command.CreateDatabase command) {
+        String name = command.name();
+        Principal user = session.getAccess().getCurrentPrincipal();
         user.requireDatabaseCreation();
+        String ownerId = user.resolveOwnRole(command.ownerName()).id();
         session.commitToSharedCatalog(() -> commitService.createDatabase(name));
         session.createdDatabase = true;
         Securable database = GrantEditor.resolveDatabase(commitService.getTopology(), name);
         session.commitToSharedCatalog(() -> session.services
                 .policies()
                 .updatePolicy(policy -> policy.putAccessList(
-                        database.key(), database.getAccessList(policy).withOwner(user.getRoleId()))));
+                        database.key(), database.getAccessList(policy).withOwner(ownerId))));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {
-        Principal user = session.access.getCurrentPrincipal();
+        Principal user = session.getAccess().getCurrentPrincipal();
         Topology topology = session.services.catalog().readTopology();
         user.requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
         user.requireGroupUsage(command.groupName());
@@ -151,7 +163,7 @@ final class ClusterCommands {
 
     private void setHistoryRetention(Command.SetHistoryRetention command) {
         Topology topology = session.services.catalog().readTopology();
-        session.access
+        session.getAccess()
                 .getCurrentPrincipal()
                 .requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
         DatabaseRecord database = topology.findDatabase(command.databaseName()).orElseThrow();
@@ -182,12 +194,14 @@ final class ClusterCommands {
             return;
         }
         Securable database = GrantEditor.resolveDatabase(topology, command.name());
-        session.access.getCurrentPrincipal().requireOwnership(database);
+        session.getAccess().getCurrentPrincipal().requireOwnership(database);
+        String databaseId = topology.findDatabase(command.name()).orElseThrow().id();
         // The earlier statements of the query string may concern this database.
         session.transactions.commitTransaction();
         session.commitToSharedCatalog(() -> commitService.dropDatabase(command.name()));
         session.commitToSharedCatalog(() -> session.services
                 .policies()
-                .updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key()))));
+                .updatePolicy(policy -> policy.removeAccessLists(key -> key.startsWith(database.key()))
+                        .removeDefaults(entry -> databaseId.equals(entry.scope().databaseId()))));
     }
 }

@@ -79,7 +79,7 @@ final class CommandExecutor {
         StatementHandle handle = session.bindInEnvironment(
                 catalog,
                 session.settings.getValues(),
-                new SearchPathFilter(session.access, false),
+                new SearchPathFilter(session.getAccess(), false),
                 environment -> StatementHandle.prepareStatement(
                         statement,
                         session.services.statementCache(),
@@ -249,7 +249,8 @@ final class CommandExecutor {
     private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(getCommandName(plan.getCommand()));
-        Optional.ofNullable(CommandQueries.findWrite(plan.getCommand())).ifPresent(session.access::separateGenerators);
+        Optional.ofNullable(CommandQueries.findWrite(plan.getCommand()))
+                .ifPresent(session.getAccess()::separateGenerators);
         Transaction transaction = session.transactions.getTransaction();
         WriteReservation reservation = session.services.admission().createReservation();
         WriteStatement statement;
@@ -337,7 +338,7 @@ final class CommandExecutor {
             lines.addAll(query.explainPlan(context));
         }
         boolean showsDetails =
-                session.access.canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction);
+                session.getAccess().canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction);
         if (!showsDetails) {
             // The counts, and even the choice of the executor, depend on the rows that a view hides.
             lines.subList(write == null ? 0 : 1, lines.size()).clear();

@@ -55,11 +55,11 @@ final class IndexBuilder {
         List<TableDefinition> tables = session.bindInEnvironment(
                 catalog,
                 session.settings.getValues(),
-                new SearchPathFilter(session.access, false),
+                new SearchPathFilter(session.getAccess(), false),
                 environment -> Binder.resolveReindexTargets(command, environment));
         for (TableDefinition table : tables) {
-            if (session.access.ownsObject(
-                    session.access.getDatabase().getRelation(catalog, table), table.schemaName())) {
+            if (session.getAccess()
+                    .ownsObject(session.getAccess().getDatabase().getRelation(catalog, table), table.schemaName())) {
                 Set<Long> layoutIds = IndexLayout.listNamedLayouts(table).stream()
                         .filter(layout -> command.target() != Command.Reindex.Target.INDEX
                                 || layout.getDefinition()

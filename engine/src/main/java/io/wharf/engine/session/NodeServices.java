@@ -5,6 +5,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.lock.LockService;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
@@ -28,6 +29,7 @@ public record NodeServices(
         SessionMemory sessionMemory,
         PolicyCache policies,
         TemporarySchemas temporarySchemas,
+        LockService locks,
         SessionRegistry sessions,
         SessionCanceller canceller,
         StatementHistory history,

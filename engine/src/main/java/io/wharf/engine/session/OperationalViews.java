@@ -31,12 +31,12 @@ final class OperationalViews {
     /** Returns the rows that {@code session} may see; none for any other table. */
     static List<Map<String, Object>> listRows(String tableName, SessionState session, DatabaseSnapshot snapshot) {
         Topology topology = session.services.commitService().getTopology();
-        Principal viewer = new Principal(session.policies.getPolicy(), session.userName);
+        Principal viewer = session.getAccess().getPrincipal();
         Visibility visibility = new Visibility(viewer, session.services.groupName());
         return switch (tableName) {
             case "pg_stat_activity" ->
                 session.services.sessions().getSessions().stream()
-                        .filter(other -> visibility.showsDatabase(other.access.getDatabase()))
+                        .filter(other -> visibility.showsDatabase(other.loginAccess.getDatabase()))
                         .map(other -> describeSession(other, viewer))
                         .toList();
             case "wharf_statement_history" -> session.services.history().listRows(viewer);
@@ -86,9 +86,9 @@ final class OperationalViews {
         return snapshot.getCatalog().getRelations().stream()
                 .filter(TableDefinition.class::isInstance)
                 .filter(table -> {
-                    Securable object = session.access.getDatabase().getRelation(snapshot.getCatalog(), table);
+                    Securable object = session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), table);
                     return viewer.hasPrivilege(object, Privilege.SELECT)
-                            || session.access.ownsObject(object, table.schemaName());
+                            || session.getAccess().ownsObject(object, table.schemaName());
                 })
                 .map(table -> snapshot.getTable(table.id()));
     }
@@ -117,7 +117,7 @@ final class OperationalViews {
         row.put("datname", session.getDatabaseName());
         row.put("usename", session.userName);
         row.put("application_name", session.settings.getValues().getValue(Settings.APPLICATION_NAME));
-        if (!viewer.actsAsRoleId(session.access.getRoleId())) {
+        if (!viewer.actsAsRoleId(session.loginAccess.getRoleId())) {
             row.put("query", HIDDEN_QUERY);
             return row;
         }

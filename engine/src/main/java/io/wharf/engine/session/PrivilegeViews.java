@@ -89,7 +89,7 @@ final class PrivilegeViews {
 
     /** Returns the grants that apply to the user, and those on the objects that the user owns. */
     List<Map<String, Object>> listVisiblePrivileges(CurrentObjects objects) {
-        Principal user = session.access.getPrincipal();
+        Principal user = session.getAccess().getPrincipal();
         return listPrivileges(objects).stream()
                 .filter(row -> "PUBLIC".equals(row.get("grantee"))
                         || user.actsAs((String) row.get("grantee"))
@@ -146,8 +146,8 @@ final class PrivilegeViews {
     }
 
     private void addUnownedRow(List<Map<String, Object>> rows, Securable object, String schemaName, long oid) {
-        if (!session.access.ownsObject(object, schemaName)) {
-            Principal user = session.access.getPrincipal();
+        if (!session.getAccess().ownsObject(object, schemaName)) {
+            Principal user = session.getAccess().getPrincipal();
             List<Privilege> held = object.kind().getPrivileges().stream()
                     .filter(privilege -> user.hasPrivilege(object, privilege))
                     .toList();

@@ -253,6 +253,7 @@ public final class Session implements SqlSession {
         state.services.sessions().removeSession(state);
         state.transactions.rollbackTransaction();
         state.cursors.closeAllCursors();
+        state.locks.releaseSessionLocks();
         state.namedStatements.removeAllStatements();
         state.settings.releaseHeap();
         boolean hadUnacknowledgedCommit = state.database.mayHaveCommitted();

@@ -99,7 +99,7 @@ public final class SessionCanceller {
             return Outcome.NOT_FOUND;
         }
         boolean isPermitted = request.superuser()
-                || request.roleIds().contains(session.access.getRoleId())
+                || request.roleIds().contains(session.loginAccess.getRoleId())
                 || (request.secretKey() != null && session.client.hasSecretKey(request.secretKey()));
         if (!isPermitted) {
             return Outcome.DENIED;

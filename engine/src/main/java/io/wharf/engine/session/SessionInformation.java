@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Role;
+import io.wharf.catalog.SessionDefault;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.CurrentObjects;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** What the system tables show one statement about the cluster, its roles and the session. */
@@ -41,17 +43,15 @@ final class SessionInformation implements ClusterInformation {
         this.privileges = new PrivilegeViews(session, policy);
         this.currentPrivileges =
                 Suppliers.memoize(() -> new PrivilegeViews(session, session.policies.readCurrentPolicy()));
-        this.currentObjects =
-                Suppliers.memoize(() -> session.access.readCurrentObjects(snapshot.getCatalog(), transaction, true));
+        this.currentObjects = Suppliers.memoize(
+                () -> session.getAccess().readCurrentObjects(snapshot.getCatalog(), transaction, true));
     }
 
     @Override
     public List<Map<String, Object>> listRows(String tableName) {
         return switch (tableName) {
             case "pg_roles" ->
-                policy.roles().values().stream()
-                        .map(SessionInformation::describeRole)
-                        .toList();
+                policy.roles().values().stream().map(this::describeRole).toList();
             case "pg_database" ->
                 session.services.commitService().getTopology().databases().values().stream()
                         .filter(database -> !database.dropped())
@@ -59,6 +59,13 @@ final class SessionInformation implements ClusterInformation {
                         .toList();
             case "pg_settings" ->
                 Settings.getAllSettings().stream().map(this::describeSetting).toList();
+            case "pg_locks" -> new LockCommands(session).listLocks(snapshot.getCatalog());
+            case "pg_db_role_setting" ->
+                policy.sessionDefaults().stream()
+                        .map(SessionDefault::scope)
+                        .distinct()
+                        .map(this::describeDefaults)
+                        .toList();
             case "pg_cursors" -> session.cursors.describeCursors();
             case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
             case "wharf_effective_roles" -> currentPrivileges.get().listEffectiveRoles();
@@ -70,8 +77,29 @@ final class SessionInformation implements ClusterInformation {
         };
     }
 
-    private static Map<String, Object> describeRole(Role role) {
+    private Map<String, Object> describeDefaults(SessionDefault.Scope scope) {
         return Map.of(
+                "setdatabase",
+                        Optional.ofNullable(scope.databaseId())
+                                .map(ObjectIdentifiers::hashName)
+                                .orElse(0L),
+                "setrole",
+                        Optional.ofNullable(scope.roleId())
+                                .map(policy.indexRoleNames()::get)
+                                .map(ObjectIdentifiers::hashName)
+                                .orElse(0L),
+                "setconfig", formatDefaults(scope));
+    }
+
+    private List<String> formatDefaults(SessionDefault.Scope scope) {
+        return policy.sessionDefaults().stream()
+                .filter(entry -> entry.scope().equals(scope))
+                .map(entry -> Settings.getSetting(entry.key()).name() + "=" + entry.value())
+                .toList();
+    }
+
+    private Map<String, Object> describeRole(Role role) {
+        Map<String, Object> row = new HashMap<>(Map.of(
                 "oid",
                 ObjectIdentifiers.hashName(role.name()),
                 "rolname",
@@ -83,7 +111,12 @@ final class SessionInformation implements ClusterInformation {
                 "rolcreatedb",
                 role.superuser() || role.canCreateDatabase(),
                 "rolcanlogin",
-                role.canLogin());
+                role.canLogin()));
+        List<String> defaults = formatDefaults(new SessionDefault.Scope(role.id(), null));
+        if (!defaults.isEmpty()) {
+            row.put("rolconfig", defaults);
+        }
+        return row;
     }
 
     private Map<String, Object> describeDatabase(DatabaseRecord database) {
@@ -111,12 +144,14 @@ final class SessionInformation implements ClusterInformation {
 
     @Override
     public Ownership getSchemaOwnership(String schemaName) {
-        return privileges.describeOwnership(session.access.getDatabase().getSchema(snapshot.getCatalog(), schemaName));
+        return privileges.describeOwnership(
+                session.getAccess().getDatabase().getSchema(snapshot.getCatalog(), schemaName));
     }
 
     @Override
     public Ownership getRelationOwnership(RelationDefinition relation) {
-        return privileges.describeOwnership(session.access.getDatabase().getRelation(snapshot.getCatalog(), relation));
+        return privileges.describeOwnership(
+                session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), relation));
     }
 
     @Override

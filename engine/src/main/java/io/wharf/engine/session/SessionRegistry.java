@@ -68,7 +68,7 @@ public final class SessionRegistry {
                         session.processId,
                         session.getDatabaseName(),
                         session.userName,
-                        session.access.getRoleId(),
+                        session.loginAccess.getRoleId(),
                         elapsedMicros,
                         run.getChangedRowCount(),
                         run.getDisplayText()));

@@ -8,8 +8,10 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.lock.SessionLocks;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.settings.Setting;
 import io.wharf.engine.settings.SettingValues;
@@ -23,9 +25,11 @@ import io.wharf.sql.command.Command.TransactionMode;
 import io.wharf.sql.system.SystemCatalog;
 import io.wharf.store.StoreUnavailableException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -46,7 +50,12 @@ final class SessionState implements TransactionManager.Listener {
     final TransactionManager transactions;
     final ActiveStatement activeStatement;
     final SessionPolicies policies;
-    final SessionAccess access;
+    /** That of the user who logged in, whatever the current role. */
+    final SessionAccess loginAccess;
+    /** By name, each role that SET ROLE has selected, to which a rollback can return. */
+    private final Map<String, SessionAccess> accessByRole = new ConcurrentHashMap<>(0);
+
+    final SessionLocks locks;
     final Cursors cursors;
     final CommitDrops commitDrops = new CommitDrops(this);
     /** The changes of database settings, which the transaction applies at its commit. */
@@ -80,24 +89,73 @@ final class SessionState implements TransactionManager.Listener {
         this.processId = processId;
         this.client = client;
         this.policies = new SessionPolicies(services.policies());
-        this.access = new SessionAccess(policies, userName, database, services.groupName(), this::isOwnTemporarySchema);
+        this.locks = new SessionLocks(services.locks(), database.getDatabase(), processId, client::terminateSession);
+        this.loginAccess =
+                new SessionAccess(policies, userName, database, services.groupName(), this::isOwnTemporarySchema);
         this.namedStatements = new NamedStatements(services.sessionMemory(), client);
         this.cursors = new Cursors(services.admission(), client);
         Map<String, String> serverValues = Map.of(
                 Settings.SESSION_AUTHORIZATION, userName,
                 Settings.IS_SUPERUSER,
-                        Settings.formatBoolean(access.getPrincipal().isSuperuser()),
+                        Settings.formatBoolean(loginAccess.getPrincipal().isSuperuser()),
                 Settings.COMPUTE_GROUP, services.groupName(),
                 Settings.COMPUTE_NODE, services.nodeId());
         this.settings = new SessionSettings(
-                SettingValues.create(serverValues, startupSettings),
+                createInitialValues(serverValues, startupSettings),
                 services.sessionMemory().getStateAccount());
         this.transactions = new TransactionManager(database, settings, services.sessionMemory(), this);
         this.activeStatement = new ActiveStatement(services.timer());
     }
 
+    /** The client's values override the defaults of the role and the database. A default role that the user may not set is skipped. */
+    private SettingValues createInitialValues(Map<String, String> serverValues, Map<String, String> startupSettings) {
+        Map<String, String> defaults = new HashMap<>(policies.getPolicy()
+                .resolveDefaults(
+                        loginAccess.getRoleId(),
+                        isAdministrative() ? null : database.getDatabase().getId()));
+        Principal user = loginAccess.getPrincipal();
+        defaults.computeIfPresent(
+                Settings.ROLE,
+                (_, name) ->
+                        user.actsAs(name) && user.getPolicy().findRole(name).isPresent() ? name : null);
+        defaults.putAll(serverValues);
+        SettingValues values = SettingValues.create(defaults, startupSettings);
+        if (values.getCurrentUserName().equals(userName)) {
+            return values;
+        }
+        defaults.put(
+                Settings.IS_SUPERUSER,
+                Settings.formatBoolean(assumeRole(values.getCurrentUserName()).isSuperuser()));
+        return SettingValues.create(defaults, startupSettings);
+    }
+
+    private Principal assumeRole(String roleName) {
+        if (roleName.equals(Settings.NO_ROLE)) {
+            return loginAccess.getPrincipal();
+        }
+        SessionAccess access = loginAccess.assumeRole(roleName);
+        accessByRole.put(roleName, access);
+        return access.getPrincipal();
+    }
+
+    /** Returns the access of the current role. */
+    SessionAccess getAccess() {
+        return accessByRole.isEmpty()
+                ? loginAccess
+                : accessByRole.getOrDefault(settings.getValues().getCurrentUserName(), loginAccess);
+    }
+
     String getDatabaseName() {
-        return database.getDatabase().getName();
+        return database.getName();
+    }
+
+    /** See {@link AdministrativeSessions}. */
+    boolean isAdministrative() {
+        return !database.getName().equals(database.getDatabase().getName());
+    }
+
+    SchemaCatalog getVisibleCatalog(SchemaCatalog catalog) {
+        return isAdministrative() ? SchemaCatalog.WITHOUT_SCHEMAS : catalog;
     }
 
     List<SharedStatement> parseStatements(String sql) {
@@ -120,7 +178,8 @@ final class SessionState implements TransactionManager.Listener {
         return filter.bindWithPath(
                 getSearchPath(values),
                 catalog,
-                path -> binder.apply(new BindEnvironment(catalog, getDatabaseName(), path, values.getTimeZone())));
+                path -> binder.apply(new BindEnvironment(
+                        getVisibleCatalog(catalog), getDatabaseName(), path, values.getTimeZone())));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */
@@ -197,6 +256,10 @@ final class SessionState implements TransactionManager.Listener {
                         null,
                         normalizeMode(setting, value, Settings.DEFAULT_READ_ONLY)
                                 .equals("on")));
+            case Settings.ROLE -> {
+                String roleName = value == null ? settings.getInitialValues().getValue(Settings.ROLE) : value;
+                settings.changeRole(roleName, assumeRole(roleName).isSuperuser(), transactionLocal);
+            }
             default -> settings.changeValue(setting, value, transactionLocal);
         }
     }
@@ -212,10 +275,12 @@ final class SessionState implements TransactionManager.Listener {
     @Override
     public Runnable createRollbackAction() {
         long cursorCount = cursors.getDeclaredCount();
+        int lockCount = locks.getTransactionLockCount();
         Runnable closeLaterPortals = client.createRollbackAction();
         return () -> {
             closeLaterPortals.run();
             cursors.closeCursorsAfter(cursorCount);
+            locks.releaseTransactionLocks(lockCount);
         };
     }
 
@@ -228,7 +293,8 @@ final class SessionState implements TransactionManager.Listener {
                     && !hasTemporarySchema
                     && containsTemporarySchema(transactions.getTransaction().peekCatalog(false));
             // It throws if the role may no longer use the session, or a change of roles has become invalid.
-            var _ = policies.hasChanges() ? access.getCurrentPrincipal() : access.getPrincipal();
+            var _ = policies.hasChanges() ? loginAccess.getCurrentPrincipal() : loginAccess.getPrincipal();
+            locks.confirmLocks();
         }
     }
 
@@ -342,6 +408,7 @@ final class SessionState implements TransactionManager.Listener {
         createdDatabase = false;
         cursors.finishTransaction(committed);
         commitDrops.forgetTables();
+        locks.releaseTransactionLocks(0);
     }
 
     private String normalizeMode(Setting setting, @Nullable String value, String defaultKey) {

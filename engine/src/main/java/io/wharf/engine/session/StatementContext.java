@@ -7,6 +7,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.LockRequest;
 import io.wharf.data.Privilege;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SessionContext;
@@ -19,7 +20,9 @@ import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ListedValues;
+import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.SystemRows;
 import io.wharf.store.StoreUnavailableException;
@@ -53,6 +56,9 @@ final class StatementContext implements SessionContext {
     private volatile List<String> boundSearchPath;
     private volatile List<ColumnDefinition> listedColumns = List.of();
     private volatile boolean settingsFrozen;
+    /** A statement on tables may run again, and may evaluate a call for rows that it does not return. */
+    private volatile boolean mayCallLockFunctions;
+
     private volatile BooleanSupplier canReadViewSources = () -> true;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
@@ -71,6 +77,11 @@ final class StatementContext implements SessionContext {
 
     void setBoundSearchPath(List<String> searchPath) {
         boundSearchPath = searchPath;
+    }
+
+    void setBoundStatement(BoundStatement statement) {
+        mayCallLockFunctions = statement.command() instanceof Command.Query
+                && statement.readTableIds().isEmpty();
     }
 
     void setListedColumns(List<ColumnDefinition> columns) {
@@ -121,7 +132,9 @@ final class StatementContext implements SessionContext {
 
     private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
         return new SystemRows(
-                snapshot.getCatalog(), boundSearchPath, new SessionInformation(session, snapshot, transaction));
+                session.getVisibleCatalog(snapshot.getCatalog()),
+                boundSearchPath,
+                new SessionInformation(session, snapshot, transaction));
     }
 
     @Override
@@ -141,7 +154,7 @@ final class StatementContext implements SessionContext {
 
     @Override
     public String getUserName() {
-        return session.userName;
+        return settingValues.getCurrentUserName();
     }
 
     @Override
@@ -173,7 +186,7 @@ final class StatementContext implements SessionContext {
     @Override
     public synchronized long computeDatabaseSizeBytes(String databaseName) {
         Database database = session.services.commitService().openDatabase(databaseName);
-        if (!session.access
+        if (!session.getAccess()
                 .getPrincipal()
                 .hasPrivilege(Securable.createForDatabase(database.getId(), databaseName), Privilege.CONNECT)) {
             throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database " + databaseName);
@@ -189,7 +202,9 @@ final class StatementContext implements SessionContext {
 
     @Override
     public synchronized boolean cancelBackend(int processId, boolean disconnect) {
-        return session.services.canceller().cancelAsUser(processId, disconnect, session.access.getPrincipal());
+        return session.services
+                .canceller()
+                .cancelAsUser(processId, disconnect, session.getAccess().getPrincipal());
     }
 
     @Override
@@ -210,5 +225,34 @@ final class StatementContext implements SessionContext {
     @Override
     public synchronized void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
         session.changeSetting(Settings.getSetting(name), value, transactionLocal);
+    }
+
+    @Override
+    public boolean acquireLock(LockRequest request, boolean untilTransactionEnd, boolean waits) {
+        return callLockFunction(locks -> locks.acquireLock(request, untilTransactionEnd, waits));
+    }
+
+    @Override
+    public boolean releaseLock(@Nullable LockRequest request) {
+        return callLockFunction(locks -> locks.releaseLock(request));
+    }
+
+    @Override
+    public String exportSnapshot() {
+        return callLockFunction(LockCommands::exportSnapshot);
+    }
+
+    private synchronized <T> T callLockFunction(Function<LockCommands, T> function) {
+        if (!mayCallLockFunctions) {
+            throw WharfException.createUnsupported(
+                            "an advisory lock function or pg_export_snapshot in a write, a cursor or a query on tables")
+                    .withHint("Call it in a SELECT of its own.");
+        }
+        cancellation.throwIfCancelled();
+        try {
+            return cancellation.runWithCancellableWaits(() -> function.apply(new LockCommands(session)));
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
@@ -37,6 +38,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private record PrivilegeCheck(Principal user, BoundPlan plan, SchemaCatalog catalog) {}
 
     private final SessionState session;
+    /** That of the role at the start, which a later SET ROLE must not change for a catch-up or the commit. */
+    private final SessionAccess access;
+
     private final StatementHandle statement;
     private final StatementContext context;
     private final Transaction transaction;
@@ -56,7 +60,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 parameters,
                 new Cancellation(),
                 new SearchPathFilter(
-                        session.access, statement.getSharedStatement().isDdl()));
+                        session.getAccess(), statement.getSharedStatement().isDdl()));
     }
 
     private StatementRun(
@@ -67,6 +71,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
             SearchPathFilter pathFilter) {
         this.pathFilter = pathFilter;
         this.session = session;
+        this.access = session.getAccess();
         this.statement = statement;
         this.context = new StatementContext(session, statement.convertParameters(parameters), cancellation);
         this.transaction = session.transactions.getTransaction();
@@ -96,7 +101,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
                             session.processId,
                             session.getDatabaseName(),
                             session.userName,
-                            session.access.getRoleId(),
+                            session.loginAccess.getRoleId(),
                             getStatementStartMicros(),
                             TransactionManager.readClockMicros() - getStatementStartMicros(),
                             changedRowCount,
@@ -144,12 +149,15 @@ final class StatementRun implements StatementScope, SchemaHistory {
             context.setBoundSearchPath(environment.searchPath());
             return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
         });
+        if (session.isAdministrative()) {
+            AdministrativeSessions.checkStatement(plan.getBoundStatement(), session.getDatabaseName());
+        }
+        context.setBoundStatement(plan.getBoundStatement());
         pastTables = plan.getBoundStatement().pastTables();
         context.setListedColumns(plan.getBoundStatement().listedColumns());
         checkPrivileges(plan, catalog);
         if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
-            context.setViewSourceCheck(
-                    () -> session.access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
+            context.setViewSourceCheck(() -> access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
         }
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
             plan.getQueries().checkConstants(context);
@@ -160,18 +168,18 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public void checkCurrentRoles() {
-        if (lastCheck != null && !lastCheck.user.equals(session.access.getPrincipal())) {
+        if (lastCheck != null && !lastCheck.user.equals(access.getPrincipal())) {
             checkPrivileges(lastCheck.plan, lastCheck.catalog);
         }
         // An access edit is authorized while it is planned.
-        if (lastCheck != null && lastEditUser != null && !lastEditUser.hasOnlyRolesOf(session.access.getPrincipal())) {
+        if (lastCheck != null && lastEditUser != null && !lastEditUser.hasOnlyRolesOf(access.getPrincipal())) {
             var _ = planSchemaChange(lastCheck.plan.getCommand(), lastCheck.catalog);
         }
     }
 
     private void checkPrivileges(BoundPlan plan, SchemaCatalog catalog) {
-        Principal user = session.access.getPrincipal();
-        session.access.checkStatement(plan.getBoundStatement(), catalog, transaction);
+        Principal user = access.getPrincipal();
+        access.checkStatement(plan.getBoundStatement(), catalog, transaction);
         lastCheck = new PrivilegeCheck(user, plan, catalog);
     }
 
@@ -186,9 +194,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 catalog,
                 getSettingValues(),
                 pathFilter,
-                environment -> Optional.ofNullable(session.access.planSchemaChange(command, environment, transaction)));
+                environment -> Optional.ofNullable(access.planSchemaChange(command, environment, transaction)));
         if (command instanceof AccessEdit) {
-            lastEditUser = session.access.getPrincipal();
+            lastEditUser = access.getPrincipal();
         }
         return change.orElse(null);
     }

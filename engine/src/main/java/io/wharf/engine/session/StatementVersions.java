@@ -33,6 +33,9 @@ final class StatementVersions {
 
     /** Returns the catalog at the argument of AS OF. Each later binding of the statement gets the same version. */
     SchemaHistory.PastCatalog openVersion(Plan point, StatementContext context) {
+        if (session.isAdministrative()) {
+            throw AdministrativeSessions.createRefusal(session.getDatabaseName());
+        }
         if (catalogsByPoint.isEmpty()) {
             transaction.releasePastStates();
         }

@@ -37,8 +37,9 @@ final class TableVacuum {
             if (!(relation instanceof TableDefinition) || !tableIdFilter.test(relation.id())) {
                 continue;
             }
-            if (session.access.ownsObject(
-                    session.access.getDatabase().getRelation(catalog, relation), relation.schemaName())) {
+            if (session.getAccess()
+                    .ownsObject(
+                            session.getAccess().getDatabase().getRelation(catalog, relation), relation.schemaName())) {
                 var _ = CancellationPoints.runCancellable(
                         session.activeStatement::checkPhase, () -> vacuumUnlessDropped(relation.id()));
             } else {

@@ -145,13 +145,17 @@ final class UtilityExecutor {
             case Command.ResetSetting(String name) -> {
                 if (name == null) {
                     session.settings.resetAllValues();
-                } else if (!name.equals(Settings.SESSION_AUTHORIZATION)) {
+                } else if (name.equals(Settings.SESSION_AUTHORIZATION)) {
+                    session.changeSetting(Settings.getSetting(Settings.ROLE), Settings.NO_ROLE, false);
+                } else {
                     session.changeSetting(Settings.getSetting(name), null, false);
                 }
                 yield "RESET";
             }
             case Command.DiscardAll _ -> {
                 transactions.rejectBlock("DISCARD ALL");
+                session.changeSetting(Settings.getSetting(Settings.ROLE), null, false);
+                session.locks.releaseSessionLocks();
                 session.settings.resetAllValues();
                 session.cursors.closeAllCursors();
                 session.namedStatements.deallocateStatement(null);
@@ -177,6 +181,15 @@ final class UtilityExecutor {
             case Command.Deallocate(String name) -> {
                 session.namedStatements.deallocateStatement(name);
                 yield name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+            }
+            case Command.NoOperation(String commandTag) -> commandTag;
+            case Command.LockTables lock -> {
+                new LockCommands(session).lockTables(lock);
+                yield "LOCK TABLE";
+            }
+            case Command.ImportSnapshot(String snapshotId) -> {
+                new LockCommands(session).importSnapshot(snapshotId);
+                yield "SET";
             }
             case Command.Reindex reindex -> {
                 new IndexBuilder(session).rebuildIndexes(reindex);

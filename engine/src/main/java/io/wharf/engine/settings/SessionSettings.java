@@ -41,7 +41,10 @@ public final class SessionSettings {
     public void changeValue(Setting setting, @Nullable String value, boolean transactionLocal) {
         String key = setting.getKey();
         String newValue = value != null ? value : Objects.requireNonNullElse(initialValues.findValue(key), "");
-        String normalizedValue = setting.normalizer().normalizeValue(setting.name(), newValue);
+        storeValue(key, setting.normalizer().normalizeValue(setting.name(), newValue), transactionLocal);
+    }
+
+    private void storeValue(String key, String normalizedValue, boolean transactionLocal) {
         SettingValues current = state.current().withValue(key, normalizedValue);
         SettingValues afterCommit = state.afterCommit();
         if (!transactionLocal) {
@@ -54,8 +57,27 @@ public final class SessionSettings {
         state = newState;
     }
 
+    public SettingValues getInitialValues() {
+        return initialValues;
+    }
+
+    /** Sets the parameter {@code role}, which the caller has authorized, and with it {@code is_superuser}. */
+    public void changeRole(String roleName, boolean isSuperuser, boolean transactionLocal) {
+        storeValue(Settings.ROLE, roleName, transactionLocal);
+        storeValue(Settings.IS_SUPERUSER, Settings.formatBoolean(isSuperuser), transactionLocal);
+    }
+
+    /** As in PostgreSQL, the role stays. */
     public void resetAllValues() {
-        restoreState(new State(initialValues, initialValues));
+        restoreState(new State(createResetValues(state.current()), createResetValues(state.afterCommit())));
+    }
+
+    private SettingValues createResetValues(SettingValues values) {
+        return values.getValue(Settings.ROLE).equals(initialValues.getValue(Settings.ROLE))
+                ? initialValues
+                : initialValues
+                        .withValue(Settings.ROLE, values.getValue(Settings.ROLE))
+                        .withValue(Settings.IS_SUPERUSER, values.getValue(Settings.IS_SUPERUSER));
     }
 
     /** Ends the effect of SET LOCAL. */

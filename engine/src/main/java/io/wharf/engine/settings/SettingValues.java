@@ -27,7 +27,7 @@ public final class SettingValues {
     private SettingValues(Map<String, String> valuesByKey) {
         this.valuesByKey = valuesByKey;
         timeZone = TimeZones.parseZone(getValue(Settings.TIME_ZONE));
-        searchPath = SearchPaths.parsePath(getValue(Settings.SEARCH_PATH), getValue(Settings.SESSION_AUTHORIZATION));
+        searchPath = SearchPaths.parsePath(getValue(Settings.SEARCH_PATH), getCurrentUserName());
         statementTimeoutMillis =
                 Normalizers.parseMillis(Settings.STATEMENT_TIMEOUT, getValue(Settings.STATEMENT_TIMEOUT));
         idleTransactionTimeoutMillis =
@@ -90,6 +90,12 @@ public final class SettingValues {
         return Objects.requireNonNull(valuesByKey.get(key), key);
     }
 
+    /** Returns the value of {@code current_user}. */
+    public String getCurrentUserName() {
+        String roleName = getValue(Settings.ROLE);
+        return roleName.equals(Settings.NO_ROLE) ? getValue(Settings.SESSION_AUTHORIZATION) : roleName;
+    }
+
     public ZoneId getTimeZone() {
         return timeZone;
     }
@@ -100,6 +106,10 @@ public final class SettingValues {
 
     public long getStatementTimeoutMillis() {
         return statementTimeoutMillis;
+    }
+
+    public long parseLockTimeoutMillis() {
+        return Normalizers.parseMillis(Settings.LOCK_TIMEOUT, getValue(Settings.LOCK_TIMEOUT));
     }
 
     public long getIdleTransactionTimeoutMillis() {

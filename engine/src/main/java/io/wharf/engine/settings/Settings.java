@@ -28,13 +28,18 @@ public final class Settings {
     public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
     public static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
     public static final String IS_SUPERUSER = "is_superuser";
+    public static final String LOCK_TIMEOUT = "lock_timeout";
     public static final String READ_CONSISTENCY = "read_consistency";
+    public static final String ROLE = "role";
     public static final String SEARCH_PATH = "search_path";
     public static final String SESSION_AUTHORIZATION = "session_authorization";
     public static final String STATEMENT_TIMEOUT = "statement_timeout";
     public static final String TIME_ZONE = "timezone";
     public static final String TRANSACTION_ISOLATION = "transaction_isolation";
     public static final String TRANSACTION_READ_ONLY = "transaction_read_only";
+
+    /** The value of {@link #ROLE} while the session acts as its own user. */
+    public static final String NO_ROLE = "none";
 
     /** The values of {@code client_min_messages}, in ascending severity. */
     static final List<String> MESSAGE_LEVELS =
@@ -89,7 +94,7 @@ public final class Settings {
                 "0",
                 duration,
                 "Ends a session that is idle in a transaction block; 0 disables it.");
-        add("lock_timeout", "0", duration, "No effect: transactions hold no locks.");
+        add(LOCK_TIMEOUT, "0", duration, "The maximum wait for LOCK TABLE or an advisory lock; 0 disables it.");
         add("maintenance_work_mem", "64MB", text, "No effect: the node's configuration limits memory.");
         add("max_identifier_length", "63", constant, "The maximum identifier length.");
         add("max_index_keys", "32", constant, "The maximum number of primary key columns.");
@@ -99,6 +104,7 @@ public final class Settings {
                 "bounded",
                 acceptOneOf("bounded", "strong"),
                 "With strong, each snapshot includes every commit acknowledged before it.");
+        add(ROLE, NO_ROLE, text, "The role whose privileges the session uses.");
         add("row_security", "on", flag, "No effect: there are no row security policies.");
         add("timezone_version", TimeZones.readRulesVersion(), constant, "The release of the IANA time zone rules.");
         add("server_version_num", "180000", constant, "The server version as an integer.");
@@ -113,6 +119,48 @@ public final class Settings {
         add("transaction_timeout", "0", restrictValues(duration, "0"), "Always disabled.");
         add("work_mem", "4MB", text, "No effect: the node's configuration limits memory.");
         add("xmloption", "content", acceptOneOf("content", "document"), "No effect: there is no XML type.");
+        addCompatibilitySettings();
+    }
+
+    /** Adds the parameters that tools set or read, and that are fixed or change no result in Wharf. */
+    private static void addCompatibilitySettings() {
+        Normalizer flag = Normalizers::normalizeBoolean;
+        Normalizer text = Normalizers::acceptText;
+        String tuningDescription = "No effect: it tunes PostgreSQL's planner or executor.";
+        add("jit", "off", flag, tuningDescription);
+        add("synchronize_seqscans", "on", flag, tuningDescription);
+        Splitter.on(' ')
+                .split(
+                        "bitmapscan hashagg hashjoin indexonlyscan indexscan material memoize mergejoin nestloop seqscan sort")
+                .forEach(operator -> add("enable_" + operator, "on", flag, tuningDescription));
+        Map.of(
+                        "cursor_tuple_fraction", "0.1",
+                        "default_statistics_target", "100",
+                        "effective_cache_size", "4GB",
+                        "from_collapse_limit", "8",
+                        "join_collapse_limit", "8",
+                        "max_parallel_maintenance_workers", "2",
+                        "max_parallel_workers_per_gather", "2",
+                        "plan_cache_mode", "auto",
+                        "random_page_cost", "4",
+                        "temp_buffers", "8MB")
+                .forEach((key, value) -> add(key, value, text, tuningDescription));
+        Map.of(
+                        "array_nulls", "on",
+                        "default_with_oids", "off",
+                        "quote_all_identifiers", "off",
+                        "transform_null_equals", "off")
+                .forEach((key, value) -> add(key, value, restrictValues(flag, value), "Always " + value + "."));
+        List.of("lc_messages", "lc_monetary", "lc_numeric", "lc_time")
+                .forEach(key -> add(key, "C", restrictValues(text, "C", "POSIX", "C.UTF-8"), "Always the C locale."));
+        add("idle_session_timeout", "0", restrictValues(Normalizers::normalizeDuration, "0"), "Always disabled.");
+        add("escape_string_warning", "on", flag, "No effect: backslashes are literal.");
+        add("default_transaction_deferrable", "off", flag, "No effect: read-only transactions never conflict.");
+        add(
+                "session_replication_role",
+                "origin",
+                acceptOneOf("origin", "replica", "local"),
+                "No effect: there are no triggers, rules or foreign keys.");
     }
 
     private Settings() {}

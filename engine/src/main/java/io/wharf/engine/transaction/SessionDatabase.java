@@ -30,15 +30,23 @@ public final class SessionDatabase {
             SqlState.DATA_CORRUPTED);
 
     private final Database database;
+    private final String name;
     private final WriteCombiners combiners;
     private long minVersion;
     private final Queue<DatabaseState> streamSnapshots = new ConcurrentLinkedQueue<>();
     private boolean commitSent;
+    private boolean needsHeadConfirmation;
     private volatile @Nullable DatabaseState openSnapshot;
 
-    public SessionDatabase(Database database, WriteCombiners combiners) {
+    public SessionDatabase(Database database, String name, WriteCombiners combiners) {
+        this.name = name;
         this.database = database;
         this.combiners = combiners;
+    }
+
+    /** Returns the name to which the client connected. In an administrative session, it is not that of {@link #getDatabase}. */
+    public String getName() {
+        return name;
     }
 
     public Database getDatabase() {
@@ -47,7 +55,8 @@ public final class SessionDatabase {
 
     /** With {@code confirmHead}, the snapshot includes every commit that was acknowledged before the call. */
     public PinnedSnapshot acquireSnapshot(boolean confirmHead) {
-        PinnedSnapshot pin = database.acquireSnapshot(minVersion, confirmHead);
+        PinnedSnapshot pin = database.acquireSnapshot(minVersion, confirmHead || needsHeadConfirmation);
+        needsHeadConfirmation = false;
         observeVersion(pin.getState().getVersion());
         return pin;
     }
@@ -55,6 +64,11 @@ public final class SessionDatabase {
     /** Makes each later snapshot of the session include every commit that was acknowledged before the call. */
     void confirmHead() {
         acquireSnapshot(true).close();
+    }
+
+    /** Like {@link #confirmHead}, but it defers the request to the next snapshot, and so cannot fail. */
+    public void requireHeadConfirmation() {
+        needsHeadConfirmation = true;
     }
 
     /** Returns the snapshots of the current transaction, its open cursors and its past versions. Any thread may call this. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Multimap;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.Rebaser;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -76,6 +77,13 @@ public final class Transaction {
     private boolean triedCombining;
     private boolean combiningDisabled;
     private boolean snapshotReused;
+    /** Whether the next statement takes a new snapshot at any isolation level. */
+    private boolean renewsSnapshot;
+
+    private boolean snapshotExported;
+    /** The relations of LOCK TABLE, whose definitions no later snapshot may change. */
+    private final Set<Long> guardedRelationIds = new HashSet<>(0);
+
     private boolean stagedOnlyAccessEdits = true;
     private boolean stagedAccessEdit;
     private @Nullable Workspace workspace;
@@ -194,7 +202,7 @@ public final class Transaction {
 
     /** Returns whether the next statement gets a new snapshot. */
     public boolean canAdvanceSnapshot() {
-        return pin == null || isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0;
+        return pin == null || renewsSnapshot || isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0;
     }
 
     /** Returns whether the current statement has the snapshot of an earlier one, which can be of any age. */
@@ -225,6 +233,68 @@ public final class Transaction {
             advanceSnapshot(confirmHead || settings.getValues().hasStrongReads());
         }
         return workspace != null ? workspace.getSnapshot() : getBase();
+    }
+
+    /** Lets the next statement take a new snapshot, unless the transaction has used a table. Call it after taking a lock. */
+    public void renewUnreadSnapshot() {
+        renewsSnapshot =
+                workspace == null && firstReadVersions.isEmpty() && guardedRelationIds.isEmpty() && !snapshotExported;
+    }
+
+    /**
+     * Takes the snapshot for LOCK TABLE. A later statement or the commit of changes gets 40001 if it meets a concurrent change of the
+     * relations' definitions or, with {@code guardsRows}, of their rows.
+     */
+    public void guardRelations(List<Long> relationIds, boolean guardsRows) {
+        SchemaCatalog catalog = takeSnapshot(true).getCatalog();
+        if (relationIds.stream().anyMatch(id -> catalog.findRelation(id).isEmpty())) {
+            throw createLockConflict();
+        }
+        guardedRelationIds.addAll(relationIds);
+        if (guardsRows) {
+            disableCatchUp("locked a table");
+            disableCombining();
+            stagedOnlyAccessEdits = false;
+            pinIsReferenced = true;
+            relationIds.forEach(id -> workspace = getWorkspace().recordRead(id));
+        }
+    }
+
+    private static WharfException createLockConflict() {
+        return new WharfException(
+                SqlState.SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent change of a locked relation");
+    }
+
+    /** Returns the version of the current snapshot. */
+    public long exportSnapshot() {
+        if (!savedChanges.isEmpty()) {
+            throw new WharfException(SqlState.ACTIVE_SQL_TRANSACTION, "cannot export a snapshot from a subtransaction");
+        }
+        snapshotExported = true;
+        renewsSnapshot = false;
+        return getBase().getVersion();
+    }
+
+    /** Throws unless {@link #importSnapshot} may be called. */
+    public void checkSnapshotImport() {
+        if (pin != null || !savedChanges.isEmpty()) {
+            throw new WharfException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
+        } else if (isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0) {
+            throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
+        } else if (!readOnly) {
+            throw WharfException.createUnsupported("SET TRANSACTION SNAPSHOT in a transaction that is not READ ONLY");
+        }
+    }
+
+    public void importSnapshot(long version) {
+        pin = Cancellation.callCancellably(
+                () -> database.getDatabase().getHistory().acquireSnapshot(version), PinnedSnapshot::close);
+        snapshotExported = true;
+        database.setOpenSnapshot(getBase());
     }
 
     /** Returns the state at {@code version}, which stays pinned until the transaction ends. */
@@ -637,6 +707,16 @@ public final class Transaction {
 
     private void advanceSnapshot(boolean confirmHead) {
         PinnedSnapshot newPin = database.acquireSnapshot(confirmHead);
+        renewsSnapshot = false;
+        for (long relationId : guardedRelationIds) {
+            if (!getBase()
+                    .getCatalog()
+                    .findRelation(relationId)
+                    .equals(newPin.getState().getCatalog().findRelation(relationId))) {
+                newPin.close();
+                throw createLockConflict();
+            }
+        }
         boolean retainsTooMuch = false;
         if (pin != null && pin.getState() == newPin.getState()) {
             newPin.close();

@@ -47,7 +47,7 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterBoundPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterPrefix()));
-        deleter.deleteObjects(List.of(log.getTakeoverKey()));
+        deleter.deleteObjects(List.of(log.getTakeoverKey(), log.getLockTableKey()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));
     }
 }

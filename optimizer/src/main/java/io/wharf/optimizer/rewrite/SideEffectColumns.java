@@ -1,6 +1,7 @@
 package io.wharf.optimizer.rewrite;
 
 import io.wharf.data.SqlType;
+import io.wharf.sql.function.LockFunctions;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
@@ -71,6 +72,7 @@ public final class SideEffectColumns {
         return Expressions.anyMatch(expression, node -> {
             if (node instanceof Expression.Call(ScalarFunction function, var _)) {
                 return FUNCTION_NAMES.contains(function.name())
+                        || LockFunctions.isLockFunction(function.name())
                         || function.name().startsWith(ROW_FUNCTION_PREFIX);
             }
             Plan subquery = Expressions.getSubquery(node);

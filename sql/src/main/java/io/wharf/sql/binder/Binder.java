@@ -1,7 +1,9 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.StatementSyntax;
@@ -47,8 +49,24 @@ public final class Binder {
 
     /** Returns the tables whose indexes {@code command} names. */
     public static List<TableDefinition> resolveReindexTargets(Command.Reindex command, BindEnvironment environment) {
-        BindContext context = new BindContext(environment, "", List.of(), SchemaHistory.UNAVAILABLE);
-        return new IndexBinder(context).resolveReindexTargets(command);
+        return new IndexBinder(createContext(environment)).resolveReindexTargets(command);
+    }
+
+    public static Command.ChangeSchema bindCreateSchema(String name, boolean ifNotExists, BindEnvironment environment) {
+        return new CreateBinder(createContext(environment))
+                .bindCreateSchema(new SchemaSyntax.CreateSchema(name, ifNotExists));
+    }
+
+    /** Returns the relation with the dot-separated {@code nameParts}, or throws 42P01. */
+    public static RelationDefinition resolveRelation(List<String> nameParts, BindEnvironment environment) {
+        return createContext(environment)
+                .getRelations()
+                .resolveRelation(new QualifiedName(nameParts, BindContext.NO_OFFSET));
+    }
+
+    /** Returns a context for names that are not part of a statement's text. */
+    static BindContext createContext(BindEnvironment environment) {
+        return new BindContext(environment, "", List.of(), SchemaHistory.UNAVAILABLE);
     }
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {

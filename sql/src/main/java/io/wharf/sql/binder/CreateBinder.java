@@ -41,7 +41,7 @@ final class CreateBinder {
         this.relations = context.getRelations();
     }
 
-    Command bindCreateSchema(SchemaSyntax.CreateSchema create) {
+    Command.ChangeSchema bindCreateSchema(SchemaSyntax.CreateSchema create) {
         String name = create.name();
         if (name.startsWith("pg_")) {
             throw new WharfException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")

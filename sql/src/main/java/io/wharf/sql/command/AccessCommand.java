@@ -24,6 +24,16 @@ public sealed interface AccessCommand extends Command.Utility {
 
     record AlterRole(String name, RoleOptions options) implements AccessCommand {}
 
+    /**
+     * ALTER ROLE or ALTER DATABASE with SET, or with RESET if {@code values} is empty. A null name stands for all roles, databases or
+     * parameters.
+     */
+    record ChangeDefault(
+            @Nullable String roleName,
+            @Nullable String databaseName,
+            @Nullable String settingName,
+            List<String> values) implements AccessCommand {}
+
     record DropRoles(List<String> names, boolean ifExists) implements AccessCommand {}
 
     /** {@code GRANT roleNames TO memberNames}, or the REVOKE. */

@@ -1,14 +1,22 @@
 package io.wharf.sql.command;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transactional statement that changes owners or grants of schemas and relations. The engine resolves its names, because the
  * result depends on the user and on the cluster's roles. A relation's name is the list of its dot-separated parts.
  */
 public sealed interface AccessEdit extends Command {
-    /** The role name that stands for the session's user. No identifier is empty. */
+    /** The role name that stands for the session's current role. No identifier is empty. */
     String CURRENT_USER = "";
+
+    /** The role name that stands for the user who logged in. No identifier has a zero byte. */
+    String SESSION_USER = "\0";
+
+    /** CREATE SCHEMA with AUTHORIZATION. A null {@code schemaName} stands for the owner's name. */
+    record CreateOwnedSchema(@Nullable String schemaName, boolean ifNotExists, String ownerName)
+            implements AccessEdit {}
 
     record ChangeRelationPrivileges(PrivilegeChange change, List<List<String>> relationNames) implements AccessEdit {}
 
@@ -37,6 +45,7 @@ public sealed interface AccessEdit extends Command {
             case ChangeSchemaPrivileges edit -> edit.change().getCommandTag();
             case ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
             case SetRelationOwner edit -> edit.requiresView() ? "ALTER VIEW" : "ALTER TABLE";
+            case CreateOwnedSchema _ -> "CREATE SCHEMA";
             case SetSchemaOwner _ -> "ALTER SCHEMA";
             case ReassignOwned _ -> "REASSIGN OWNED";
             case DropOwned _ -> "DROP OWNED";

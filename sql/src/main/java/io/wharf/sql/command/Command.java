@@ -1,5 +1,6 @@
 package io.wharf.sql.command;
 
+import io.wharf.data.LockMode;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -107,6 +108,15 @@ public sealed interface Command
 
     record DiscardAll() implements Utility {}
 
+    /** A statement about objects that no session can have, such as UNLISTEN. */
+    record NoOperation(String commandTag) implements Utility {}
+
+    /** SET TRANSACTION SNAPSHOT. */
+    record ImportSnapshot(String snapshotId) implements Utility {}
+
+    /** A relation's name is the list of its dot-separated parts. */
+    record LockTables(List<List<String>> relationNames, LockMode mode, boolean waits) implements Utility {}
+
     /** PREPARE. {@code sql} is the text of one query or write. */
     record Prepare(String name, List<SqlType> parameterTypes, String sql) implements Utility {}
 
@@ -119,7 +129,8 @@ public sealed interface Command
     /** DEALLOCATE ALL if {@code name} is null. */
     record Deallocate(@Nullable String name) implements Utility {}
 
-    record CreateDatabase(String name) implements Utility {}
+    /** {@code ownerName} may be {@link AccessEdit#CURRENT_USER}. */
+    record CreateDatabase(String name, String ownerName) implements Utility {}
 
     record DropDatabase(String name, boolean ifExists) implements Utility {}
 

@@ -35,6 +35,7 @@ final class SystemFunctions {
                 .withVolatility(Volatility.VOLATILE)
                 .withSql("concat(sleep_ms(CAST(greatest({0}, 0) * 1000 AS BIGINT)))");
         defineSessionFunctions(registry);
+        LockFunctions.defineAll(registry);
     }
 
     private static void defineSessionFunctions(Registry registry) {
@@ -44,7 +45,10 @@ final class SystemFunctions {
         registry.define("current_database, current_catalog() -> name")
                 .withSession()
                 .withJava(call -> call.getSession().getDatabaseName());
-        registry.define("current_user, current_role, session_user, user() -> name")
+        registry.define("session_user() -> name")
+                .withSession()
+                .withJava(call -> call.getSession().findSetting("session_authorization"));
+        registry.define("current_user, current_role, user() -> name")
                 .withSession()
                 .withJava(call -> call.getSession().getUserName());
         registry.define("pg_backend_pid() -> int4")
@@ -75,6 +79,9 @@ final class SystemFunctions {
         registry.define("pg_terminate_backend(int4) -> bool")
                 .withVolatility(Volatility.VOLATILE)
                 .withJava(call -> call.getSession().cancelBackend(call.getInt(0), true));
+        registry.define("pg_export_snapshot() -> text")
+                .withVolatility(Volatility.VOLATILE)
+                .withJava(call -> call.getSession().exportSnapshot());
         registry.define("wharf_transaction_status(text) -> text")
                 .withVolatility(Volatility.VOLATILE)
                 .withJava(call -> call.getSession().findTransactionStatus(call.getText(0)));

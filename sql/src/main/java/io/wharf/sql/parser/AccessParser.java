@@ -49,8 +49,11 @@ final class AccessParser {
             return new AccessCommand.CreateRole(tokens.parseName(), parseRoleOptions(canLogin));
         } else if (tokens.accept("alter")) {
             tokens.next();
-            tokens.rejectFeature("ALTER ROLE ALL", "all");
-            return new AccessCommand.AlterRole(parseRoleName(), parseRoleOptions(null));
+            String roleName = tokens.accept("all") ? null : parseRoleName();
+            String databaseName = tokens.accept("in", "database") ? tokens.parseName() : null;
+            return roleName == null || databaseName != null || tokens.isAt("set") || tokens.isAt("reset")
+                    ? new SessionParser(tokens).parseDefaultChange(roleName, databaseName)
+                    : new AccessCommand.AlterRole(roleName, parseRoleOptions(null));
         } else if (tokens.accept("drop")) {
             tokens.next();
             boolean ifExists = tokens.accept("if", "exists");
@@ -195,10 +198,11 @@ final class AccessParser {
                 parseGrantees(grant));
     }
 
-    private String parseRoleName() {
-        return tokens.acceptAny("current_user", "current_role", "session_user")
-                ? AccessEdit.CURRENT_USER
-                : tokens.parseName();
+    String parseRoleName() {
+        if (tokens.accept("session_user")) {
+            return AccessEdit.SESSION_USER;
+        }
+        return tokens.acceptAny("current_user", "current_role") ? AccessEdit.CURRENT_USER : tokens.parseName();
     }
 
     private List<String> parseGrantees(boolean grant) {

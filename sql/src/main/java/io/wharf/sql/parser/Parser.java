@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Parser {
     private static final Set<String> UNSUPPORTED_STATEMENTS =
-            Keywords.splitWords("call cluster do import listen load lock notify reassign refresh security unlisten");
+            Keywords.splitWords("call cluster do import listen load notify reassign refresh security");
     private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
             Set.of("verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory");
     private static final Set<String> FALSE_WORDS = Set.of("false", "off", "0");

@@ -10,10 +10,10 @@ import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.StatementSyntax.UtilityStatement;
 import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 
 /** Parses CREATE, DROP, ALTER, COMMENT, RESTORE and TRUNCATE, each after its first keyword. */
@@ -23,9 +23,6 @@ final class SchemaParser {
             function group index language large materialized operator owned policy procedural procedure publication
             recursive role routine rule schema sequence server statistics subscription system tablespace text transform
             trigger trusted type user""");
-
-    private static final Map<String, Set<String>> IMPLIED_DATABASE_OPTIONS = Map.of(
-            "encoding", Set.of("utf8", "utf-8", "default"), "template", Set.of("template0", "template1", "default"));
 
     private final TokenStream tokens;
     private final QueryParser queries;
@@ -39,16 +36,17 @@ final class SchemaParser {
 
     StatementSyntax parseCreate() {
         if (tokens.accept("database")) {
-            String name = tokens.parseName();
-            parseDatabaseOptions();
-            return new UtilityStatement(new Command.CreateDatabase(name));
+            return new UtilityStatement(DatabaseOptions.parseCreateDatabase(tokens));
         }
         if (tokens.accept("schema")) {
             boolean ifNotExists = tokens.accept("if", "not", "exists");
-            tokens.rejectFeature("CREATE SCHEMA AUTHORIZATION", "authorization");
-            String name = tokens.parseName();
-            tokens.rejectFeature("CREATE SCHEMA with an owner or with elements", "authorization", "create", "grant");
-            return new SchemaSyntax.CreateSchema(name, ifNotExists);
+            String name = tokens.accept("authorization") ? null : tokens.parseName();
+            StatementSyntax statement = name == null || tokens.accept("authorization")
+                    ? new UtilityStatement(new AccessEdit.CreateOwnedSchema(
+                            name, ifNotExists, new AccessParser(tokens).parseRoleName()))
+                    : new SchemaSyntax.CreateSchema(name, ifNotExists);
+            tokens.rejectFeature("CREATE SCHEMA with elements", "create", "grant");
+            return statement;
         }
         boolean unique = tokens.accept("unique", "index");
         if (unique || tokens.accept("index")) {
@@ -75,27 +73,6 @@ final class SchemaParser {
                     SqlState.INVALID_TABLE_DEFINITION, "only temporary relations may be created in temporary schemas");
         }
         return parseTable(table);
-    }
-
-    /** Accepts the options that describe every database, and so have no effect. */
-    private void parseDatabaseOptions() {
-        tokens.accept("with");
-        while (!tokens.isAtStatementEnd()) {
-            Set<String> values = IMPLIED_DATABASE_OPTIONS.get(tokens.peek().text());
-            if (values == null) {
-                throw tokens.createUnsupported("an option of CREATE DATABASE other than ENCODING and TEMPLATE");
-            }
-            String option = tokens.next().text().toUpperCase(Locale.ROOT);
-            tokens.accept("=");
-            if (tokens.isAtStatementEnd()) {
-                throw tokens.createSyntaxError();
-            }
-            if (!values.contains(tokens.peek().text().toLowerCase(Locale.ROOT))) {
-                throw tokens.createUnsupported(
-                        "CREATE DATABASE with " + option + " " + tokens.peek().text());
-            }
-            tokens.next();
-        }
     }
 
     private WharfException createUnknownObjectError(String verb) {
@@ -218,7 +195,10 @@ final class SchemaParser {
         }
         boolean isRetention = tokens.accept("set", "history_retention");
         if (!isRetention && !tokens.accept("set", "owner_group")) {
-            throw tokens.createUnsupported("ALTER DATABASE, other than SET owner_group or history_retention,");
+            if (tokens.isAt("set", "tablespace") || !(tokens.isAt("set") || tokens.isAt("reset"))) {
+                throw tokens.createUnsupported("ALTER DATABASE, other than OWNER TO or a change of a parameter,");
+            }
+            return new SessionParser(tokens).parseDefaultChange(null, name);
         }
         tokens.expect(tokens.isAt("to") ? "to" : "=");
         return isRetention

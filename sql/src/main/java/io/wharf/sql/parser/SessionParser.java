@@ -1,8 +1,11 @@
 package io.wharf.sql.parser;
 
+import io.wharf.data.LockMode;
+import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.Command;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,13 @@ final class SessionParser {
             case "close" -> new Command.CloseCursor(parseNameOrAll());
             case "fetch", "move" -> parseFetch(keyword.equals("move"));
             case "checkpoint" -> new Command.Housekeeping("CHECKPOINT", false, List.of());
+            case "lock" -> parseLock();
+            case "unlisten" -> {
+                if (!tokens.accept("*")) {
+                    tokens.parseName();
+                }
+                yield new Command.NoOperation("UNLISTEN");
+            }
             case "reindex" -> parseReindex();
             case "vacuum" -> parseHousekeeping("VACUUM");
             case "analyze", "analyse" -> parseHousekeeping("ANALYZE");
@@ -62,6 +72,27 @@ final class SessionParser {
                 yield null;
             }
         };
+    }
+
+    private Command.LockTables parseLock() {
+        tokens.accept("table");
+        List<List<String>> names = tokens.parseList(() -> {
+            tokens.accept("only");
+            List<String> name = tokens.parseQualifiedName().parts();
+            tokens.accept("*");
+            return name;
+        });
+        LockMode mode = tokens.accept("in") ? parseLockMode() : LockMode.ACCESS_EXCLUSIVE;
+        return new Command.LockTables(names, mode, !tokens.accept("nowait"));
+    }
+
+    private LockMode parseLockMode() {
+        for (LockMode mode : LockMode.values()) {
+            if (tokens.accept((mode.name().toLowerCase(Locale.ROOT) + "_mode").split("_", -1))) {
+                return mode;
+            }
+        }
+        throw tokens.createSyntaxError();
     }
 
     /** No form of REINDEX blocks a read or a write, so CONCURRENTLY changes nothing. */
@@ -174,10 +205,38 @@ final class SessionParser {
             tokens.accept("session");
         }
         if (tokens.accept("transaction")) {
-            tokens.rejectFeature("SET TRANSACTION SNAPSHOT", "snapshot");
-            return new Command.SetTransaction(parseTransactionMode(), false);
+            return tokens.accept("snapshot")
+                    ? new Command.ImportSnapshot(
+                            tokens.expectKind(TokenKind.STRING).text())
+                    : new Command.SetTransaction(parseTransactionMode(), false);
         }
-        tokens.rejectFeature("SET CONSTRAINTS, ROLE or SESSION AUTHORIZATION", "constraints", "role", "session");
+        // No constraint is deferrable.
+        if (tokens.accept("constraints", "all", "immediate") || tokens.accept("constraints", "all", "deferred")) {
+            return new Command.NoOperation("SET CONSTRAINTS");
+        }
+        tokens.rejectFeature("SET CONSTRAINTS with a name", "constraints");
+        if (tokens.accept("session", "authorization", "default")) {
+            return new Command.SetSetting("role", List.of("none"), local);
+        }
+        tokens.rejectFeature("SET SESSION AUTHORIZATION with a user", "session");
+        return parseAssignment(local);
+    }
+
+    /** Parses SET or RESET in ALTER ROLE or ALTER DATABASE. */
+    AccessCommand.ChangeDefault parseDefaultChange(@Nullable String roleName, @Nullable String databaseName) {
+        if (tokens.accept("reset")) {
+            return new AccessCommand.ChangeDefault(
+                    roleName, databaseName, tokens.accept("all") ? null : parseSettingName(), List.of());
+        }
+        tokens.expect("set");
+        Command.SetSetting assignment = parseAssignment(false);
+        return new AccessCommand.ChangeDefault(roleName, databaseName, assignment.name(), assignment.values());
+    }
+
+    private Command.SetSetting parseAssignment(boolean local) {
+        if (!tokens.peek(1).matchesAny(Set.of("to", "=", ".")) && tokens.accept("role")) {
+            return new Command.SetSetting("role", List.of(tokens.parseOptionValue()), local);
+        }
         if (tokens.isAt("xml", "option")) {
             throw tokens.createUnsupported("SET XML OPTION");
         }

@@ -25,6 +25,7 @@ SELECT CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
 PREPARE pg_get_function_result (oid) AS
 SELECT CASE WHEN proretset THEN 'SETOF ' ELSE '' END || format_type(prorettype, NULL) FROM pg_proc WHERE oid = $1;
 PREPARE pg_get_function_arguments (oid) AS SELECT wharf_format_types(proargtypes) FROM pg_proc WHERE oid = $1;
+PREPARE oidvectortypes (oid[]) AS SELECT wharf_format_types($1);
 -- A column is given by its name or its number.
 PREPARE wharf_get_column (oid, text) AS
 SELECT coalesce((SELECT min(attnum)::int FROM pg_attribute WHERE attrelid = $1 AND $2 IN (attname, attnum::text) AND NOT attisdropped),
@@ -61,10 +62,10 @@ SELECT CASE WHEN num_nulls($1, $3, $4) = 0 THEN wharf_is_superuser($1) OR EXISTS
 PREPARE wharf_has_class_privilege (text, oid, text, text) AS
 SELECT CASE WHEN $2 IN (SELECT oid FROM pg_class)
             THEN wharf_has_privilege(wharf_get_grantee($1), 'table', $2, wharf_parse_privileges($3, $4)) END;
--- Only superusers have the rights of PostgreSQL's predefined roles, and there is no SET ROLE.
+-- Only superusers have the rights of PostgreSQL's predefined roles.
 PREPARE wharf_has_role (oid, oid, text[]) AS
 SELECT CASE WHEN num_nulls($1, $2, $3) = 0 THEN wharf_is_superuser($1)
-    OR $3 && ARRAY['MEMBER', 'USAGE'] AND EXISTS (SELECT 1 FROM wharf_effective_roles WHERE member = $1 AND roleid = $2) END;
+    OR $3 && ARRAY['MEMBER', 'USAGE', 'SET'] AND EXISTS (SELECT 1 FROM wharf_effective_roles WHERE member = $1 AND roleid = $2) END;
 PREPARE pg_has_role (text, text, text) AS
 SELECT wharf_has_role(wharf_get_role($1), CASE WHEN $2 ~ '^pg_' THEN 0::oid ELSE wharf_get_role($2) END, wharf_parse_privileges('role', $3));
 PREPARE pg_has_role (text, text) AS SELECT pg_has_role(current_user, $1, $2);

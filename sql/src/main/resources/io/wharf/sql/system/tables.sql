@@ -73,7 +73,11 @@ CREATE TABLE pg_settings (name text, setting text, unit text, short_desc text, s
 CREATE TABLE pg_cursors (name text, is_holdable bool, is_binary bool DEFAULT false, is_scrollable bool DEFAULT false);
 CREATE TABLE pg_auth_members (
     roleid oid, member oid, grantor oid, admin_option bool DEFAULT false, inherit_option bool DEFAULT true,
-    set_option bool DEFAULT false);
+    set_option bool DEFAULT true);
+CREATE TABLE pg_db_role_setting (setdatabase oid, setrole oid, setconfig text[]);
+CREATE TABLE pg_locks (
+    locktype text, database oid, relation oid, page int, tuple smallint, virtualxid text, classid oid, objid oid,
+    objsubid smallint, virtualtransaction text, pid int, mode text, granted bool, fastpath bool DEFAULT false);
 CREATE TABLE pg_default_acl (
     oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char" DEFAULT 'r', defaclacl text[]);
 -- The reflexive and transitive closure of pg_auth_members.

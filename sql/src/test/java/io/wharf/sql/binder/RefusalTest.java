@@ -53,8 +53,7 @@ class RefusalTest {
             ALTER TABLE t ADD c float8 DEFAULT random() | not a constant
             CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf
-            CREATE DATABASE d OWNER admin | other than ENCODING and TEMPLATE
-            LOCK TABLE t | LOCK
+            CREATE DATABASE d IS_TEMPLATE true | IS_TEMPLATE true
             SELECT * FROM t FOR UPDATE SKIP LOCKED | SKIP LOCKED
             SELECT * FROM (SELECT * FROM t FOR UPDATE) s | FOR UPDATE
             SELECT * FROM t TABLESAMPLE SYSTEM (1) | TABLESAMPLE

@@ -1,0 +1,36 @@
+"""asyncpg against the server that the PG* environment variables name."""
+
+import asyncio
+import unittest
+
+import asyncpg
+
+
+class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
+    async def test_type_lookup_does_not_abort_the_transaction(self):
+        connection = await asyncpg.connect()
+        self.addAsyncCleanup(connection.close)
+        async with connection.transaction():
+            self.assertEqual(await connection.fetchval("SELECT $1::bigint[]", [1, 2]), [1, 2])
+
+    async def test_pool_resets_a_released_connection(self):
+        async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
+            await pool.execute("SELECT pg_advisory_lock(1); SET search_path = other")
+            self.assertEqual(await pool.fetchval("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid()"), 0)
+            self.assertEqual(await pool.fetchval("SHOW search_path"), '"$user", public')
+
+    async def test_transaction_lock_serializes_increments(self):
+        async def increment_counter(pool):
+            async with pool.acquire() as connection, connection.transaction():
+                await connection.execute("SELECT pg_advisory_xact_lock($1)", 7)
+                value = await connection.fetchval("SELECT value FROM pooled_counter")
+                await connection.execute("UPDATE pooled_counter SET value = $1", value + 1)
+
+        async with asyncpg.create_pool(min_size=4, max_size=4) as pool:
+            await pool.execute("CREATE TABLE pooled_counter AS SELECT 0 AS value")
+            await asyncio.gather(*(increment_counter(pool) for _ in range(20)))
+            self.assertEqual(await pool.fetchval("DELETE FROM pooled_counter RETURNING value"), 20)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.lock;
+
+import org.jspecify.annotations.NullMarked;
