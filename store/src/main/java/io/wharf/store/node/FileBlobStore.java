@@ -61,6 +61,7 @@ final class FileBlobStore implements BlobStore {
     }
 
     private final NodeDirectory directory;
+    private final BulkWritePacer pacer;
     private final Path blobDirectory;
     private final Path uploadDirectory;
     private final Path trashDirectory;
@@ -72,7 +73,8 @@ final class FileBlobStore implements BlobStore {
     private final Set<Path> unverifiedFiles = ConcurrentHashMap.newKeySet();
     private final AtomicLong fileCounter = new AtomicLong();
 
-    FileBlobStore(NodeDirectory directory) throws IOException {
+    FileBlobStore(NodeDirectory directory, BulkWritePacer pacer) throws IOException {
+        this.pacer = pacer;
         this.directory = directory;
         blobDirectory = directory.openSubdirectory("blobs");
         uploadDirectory = directory.openSubdirectory("uploads");
@@ -113,9 +115,11 @@ final class FileBlobStore implements BlobStore {
                 if (chunk.getFirstBlock() == 0) {
                     FileChannels.writeFully(file, 0, encodeHeader(chunk.getKey()));
                 }
-                FileChannels.writeFully(
-                        file, getFileOffset(chunk), chunk.getData().asReadOnlyByteBuffer());
-                file.force(false);
+                pacer.writeChunk(chunk.getData().size(), (offset, length) -> {
+                    FileChannels.writeFully(
+                            file, getFileOffset(chunk) + offset, chunk.getData().substring(offset, offset + length).asReadOnlyByteBuffer());
+                    file.force(false);
+                });
             }
             return recordChunk(blobId, upload, chunk);
         } catch (IOException e) {

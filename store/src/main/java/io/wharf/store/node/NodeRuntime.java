@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.ClusterFormat;
 import io.wharf.store.proto.BlobBlocks;
@@ -52,9 +53,10 @@ final class NodeRuntime implements AutoCloseable {
 
         // The database's lock keeps a second process away from the blob files too.
         rows = new RocksRowStore(directory);
+        BulkWritePacer pacer = new BulkWritePacer(Ticker.systemTicker());
         FileBlobStore blobs;
         try {
-            blobs = new FileBlobStore(directory);
+            blobs = new FileBlobStore(directory, pacer);
             directory
                     .readFormattedNodeCount()
                     .ifPresent(nodeCount -> NodeRows.upgradeRows(ShardLayout.createInitial(nodeCount), rows));
@@ -72,7 +74,7 @@ final class NodeRuntime implements AutoCloseable {
             throw e;
         }
         watchdog = new DiskWatchdog(environment);
-        router = new RequestRouter(replicas, watchdog, termination::completeExceptionally);
+        router = new RequestRouter(replicas, watchdog, pacer, termination::completeExceptionally);
         tasks = new NodeTasks(
                 environment, config.nodeAddresses().keySet(), replicas, config.taskSettings(), this::startThread);
         tasks.startTasks();

@@ -33,19 +33,19 @@ final class RequestRouter implements AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final DiskWatchdog watchdog;
     private final WriteLoop writeLoop;
-    private final FairScheduler queries = new FairScheduler("store-query", 4, ThreadScheduling.DEFAULT);
+    private final FairScheduler queries = new FairScheduler("store-query", 4, ThreadScheduling.LOW_LATENCY);
     private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, ThreadScheduling.BULK);
 
-    /** Each thread has one chunk between its write and its sync, which bounds the data ahead of a commit's sync. */
+    /** Each thread has at most one chunk between its write and its sync, which bounds the data ahead of a commit's sync. */
     private final FairScheduler bulkWrites = new FairScheduler("store-bulk-write", 2, ThreadScheduling.BULK);
 
     private final Map<Request.OperationCase, LongAdder> requestCounts = new EnumMap<>(Request.OperationCase.class);
 
-    RequestRouter(NodeReplicas replicas, DiskWatchdog watchdog, Consumer<Throwable> failureHandler) {
+    RequestRouter(NodeReplicas replicas, DiskWatchdog watchdog, BulkWritePacer pacer, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
         this.failureHandler = failureHandler;
         this.watchdog = watchdog;
-        this.writeLoop = new WriteLoop(replicas, watchdog, failureHandler);
+        this.writeLoop = new WriteLoop(replicas, watchdog, pacer, failureHandler);
         for (Request.OperationCase operation : Request.OperationCase.values()) {
             requestCounts.put(operation, new LongAdder());
         }

@@ -24,6 +24,7 @@ final class WriteLoop implements AutoCloseable {
 
     private final NodeReplicas replicas;
     private final DiskWatchdog watchdog;
+    private final BulkWritePacer pacer;
     private final Consumer<Throwable> failureHandler;
     private final BlockingQueue<Entry> queue = new LinkedBlockingQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -32,9 +33,10 @@ final class WriteLoop implements AutoCloseable {
     private final Thread thread;
 
     /** After any failure the loop ends and calls {@code failureHandler}: memory may no longer match the disk. */
-    WriteLoop(NodeReplicas replicas, DiskWatchdog watchdog, Consumer<Throwable> failureHandler) {
+    WriteLoop(NodeReplicas replicas, DiskWatchdog watchdog, BulkWritePacer pacer, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
         this.watchdog = watchdog;
+        this.pacer = pacer;
         this.failureHandler = failureHandler;
         this.thread = ThreadScheduling.LOW_LATENCY
                 .wrapFactory(Thread.ofPlatform().daemon().name("store-write").factory())
@@ -62,16 +64,20 @@ final class WriteLoop implements AutoCloseable {
                 List<Entry> entries = new ArrayList<>();
                 List<Request> requests = new ArrayList<>();
                 long batchBytes = 0;
+                boolean extendsLog = false;
                 for (Entry entry = queue.take();
                         entry != null;
                         entry = batchBytes < MAX_BATCH_BYTES ? queue.poll() : null) {
                     entries.add(entry);
                     requests.add(entry.request());
                     batchBytes += entry.sizeBytes();
+                    extendsLog |= !entry.request().getAccept().getNextKey().isEmpty();
                 }
                 long startNanos = System.nanoTime();
                 Runnable finishOperation = watchdog.startWrite();
+                Runnable finishLogWrite = extendsLog ? pacer.startLogWrite() : () -> {};
                 List<Reply> replies = replicas.processWrites(requests);
+                finishLogWrite.run();
                 finishOperation.run();
                 batchNanos.add(System.nanoTime() - startNanos);
                 batchCount.increment();

@@ -18,21 +18,23 @@ import java.util.function.IntSupplier;
  * storing the quorum's disk versions.
  */
 final class QuorumConfirmation {
-    /** The third replica usually replies within this time, which saves the witnesses a sync. */
-    private static final long ATTESTATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
+    private static final long MIN_ATTESTATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_ATTESTATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final int ATTESTATION_DELAY_FACTOR = 4;
     private static final int MAX_TIMEOUT_EXPONENT = 7;
 
     private final ShardRouter router;
     private final PendingRound pending;
     private final Round round;
+    private final long quorumNanos;
     private final List<Reply> attestations = new ArrayList<>();
     private int refusalCount;
     private int witnessReplyCount;
 
-    /** The third replica's response is added to {@code round}. */
-    QuorumConfirmation(ShardRouter router, PendingRound pending, Round round) {
+    /** The third replica's response is added to {@code round}, whose quorum took {@code quorumNanos}. */
+    QuorumConfirmation(ShardRouter router, PendingRound pending, Round round, long quorumNanos) {
+        this.quorumNanos = quorumNanos;
         this.router = router;
         this.pending = pending;
         this.round = round;
@@ -49,8 +51,10 @@ final class QuorumConfirmation {
         }
         if (!hasThirdResponse()) {
             Response response =
-                    pending.exchange().takeResponse(router.getEnvironment().getTimeNanos() + ATTESTATION_DELAY_NANOS);
-            if (response != null && processResponse(response)) {
+                    pending.exchange().takeResponse(router.getEnvironment().getTimeNanos() + computeAttestationDelayNanos());
+            if (response == null) {
+ pending.shard().getLateNodes().add(getThirdNode());
+ } else if (processResponse(response)) {
                 return true;
             }
         }
@@ -68,11 +72,25 @@ final class QuorumConfirmation {
         return false;
     }
 
+    /** An attestation takes about as long as the quorum did, so it rarely beats a replica that was on time in earlier rounds. */
+    private long computeAttestationDelayNanos() {
+        return pending.shard().getLateNodes().contains(getThirdNode())
+                ? MIN_ATTESTATION_DELAY_NANOS
+                : Math.min(MIN_ATTESTATION_DELAY_NANOS + ATTESTATION_DELAY_FACTOR * quorumNanos, MAX_ATTESTATION_DELAY_NANOS);
+    }
+
+    private int getThirdNode() {
+        return pending.shard().getNodes().stream()
+                .filter(node -> round.quorum().stream().noneMatch(vote -> vote.node() == node))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private long computeDeadline(long roundDeadlineNanos, IntSupplier timeoutExponent) {
         long nowNanos = router.getEnvironment().getTimeNanos();
         if (refusalCount > 0) {
             // After a refusal the next round succeeds sooner than a paused replica replies.
-            return nowNanos + ATTESTATION_DELAY_NANOS;
+            return nowNanos + MIN_ATTESTATION_DELAY_NANOS;
         }
         if (hasThirdResponse()
                 && round.responses().stream().map(Response::reply).allMatch(ShardClient::isVote)) {
@@ -104,6 +122,7 @@ final class QuorumConfirmation {
     private boolean processResponse(Response response) {
         if (!Witnesses.isWitness(response.node())) {
             round.responses().add(response);
+            pending.shard().getLateNodes().remove(response.node());
             return isConfirmation(response);
         }
         witnessReplyCount++;

@@ -1,5 +1,6 @@
 package io.wharf.store.protocol;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
@@ -57,6 +58,7 @@ public final class ShardClient {
     private final MapShard shard;
     private final List<Integer> nodes;
     private final AtomicLong epoch;
+    private final Set<Integer> lateNodes = ConcurrentHashMap.newKeySet();
 
     /** Creates a client for one version of a shard, of which a quorum has stored {@code epoch}. */
     public ShardClient(ShardRouter router, MapShard shard, long epoch) {
@@ -96,6 +98,11 @@ public final class ShardClient {
 
     void raiseEpoch(long storedEpoch) {
         epoch.accumulateAndGet(storedEpoch, Math::max);
+    }
+
+    /** Returns the mutable set of replicas that have not replied in any round since one gave up waiting for them. */
+    Set<Integer> getLateNodes() {
+        return lateNodes;
     }
 
     public Request.Builder createRequest() {
@@ -185,7 +192,7 @@ public final class ShardClient {
         IntSupplier timeoutExponent =
                 () -> findConfirmedQuorum(round, (_, _) -> true).isEmpty() ? timer.getRetryCount() : 0;
         if (!round.hasQuorum()
-                || new QuorumConfirmation(router, pending, round).awaitConfirmation(deadlineNanos, timeoutExponent)) {
+                || new QuorumConfirmation(router, pending, round, environment.getTimeNanos() - startNanos).awaitConfirmation(deadlineNanos, timeoutExponent)) {
             return round;
         }
         return new Round(findConfirmedQuorum(round, agreement), round.responses());
@@ -219,6 +226,7 @@ public final class ShardClient {
             if (response == null) {
                 break;
             }
+            lateNodes.remove(response.node());
             for (Response earlier : responses) {
                 if (formsQuorum(earlier, response, agreement)) {
                     responses.add(response);

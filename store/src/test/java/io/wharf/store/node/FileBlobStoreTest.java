@@ -1,5 +1,6 @@
 package io.wharf.store.node;
 
+import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,7 +21,7 @@ class FileBlobStoreTest {
     void deletesARefusedUploadBeforeAnIdleOne(@TempDir Path directory) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         FileBlobStore blobs = new FileBlobStore(
-                new NodeDirectory(new StorageNodeConfig(directory, 0, Map.of(0, address, 1, address, 2, address))));
+                new NodeDirectory(new StorageNodeConfig(directory, 0, Map.of(0, address, 1, address, 2, address))), new BulkWritePacer(Ticker.systemTicker()));
         assertThat(blobs.writeChunk(createChunk("idle", 0))).isFalse();
         assertThat(blobs.writeChunk(createChunk("refused", 0))).isFalse();
 
