@@ -6,6 +6,7 @@ public enum FormatFeature {
     LOCKS(2, "a lock or an exported snapshot"),
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),
 
+    AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     VOTE_BATCHES(2, "a batch of storage votes"),
 
     DATA_BUCKET(2, "storing table data in a bucket beside storage nodes");

@@ -43,4 +43,29 @@ class StorageGrowthTest {
             assertThat(cluster.runWharf("verify")).contains("no problems");
         }
     }
+
+    @Test
+    void rebuildsReplicasOfASilentNodeWithoutAnOperator() throws Exception {
+        try (TestCluster cluster = TestCluster.startConfigured(
+                        directory,
+                        "storage.replacement_delay_seconds = 1",
+                        "storage",
+                        "storage",
+                        "storage",
+                        "storage",
+                        "ingest");
+                InsertLoad load = new InsertLoad(cluster, "commits", "ingest-0")) {
+            cluster.executeSql(
+                    "ingest-0", "CREATE TABLE bulk AS SELECT n, md5(n::text) FROM generate_series(1, 100000) AS n");
+
+            cluster.killNode("storage-1");
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.runWharf("shards", "status").contains("removed"));
+            cluster.killNode("storage-2");
+
+            load.awaitCommits("ingest-0", TIMEOUT);
+            load.verifyHistory("ingest-0");
+            assertThat(cluster.runWharf("verify")).contains("no problems");
+        }
+    }
 }

@@ -13,6 +13,9 @@ final class StorageCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions options = new NodeOptions();
 
+    @Mixin
+    private ZoneOption zone = new ZoneOption();
+
     @Option(
             names = "--index",
             required = true,
@@ -40,13 +43,14 @@ final class StorageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        String zoneName = zone.getCheckedName();
         StorageProcess process =
                 StorageProcess.createStorageNode(options.readConfiguration(), index, options.directory);
         if (format) {
             process.formatDirectory();
         } else {
             HeapPreallocator.startPreallocation();
-            process.runNode(options.createRuntime(), trustDisk, acceptDataLoss);
+            process.runNode(options.createRuntime(), zoneName, trustDisk, acceptDataLoss);
         }
         return 0;
     }

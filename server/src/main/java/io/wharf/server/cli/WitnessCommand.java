@@ -16,6 +16,9 @@ final class WitnessCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions options = new NodeOptions();
 
+    @Mixin
+    private ZoneOption zone = new ZoneOption();
+
     @Option(
             names = "--index",
             required = true,
@@ -25,8 +28,9 @@ final class WitnessCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        String zoneName = zone.getCheckedName();
         StorageProcess.createWitness(options.readConfiguration(), index, options.directory)
-                .runNode(options.createRuntime(), false, false);
+                .runNode(options.createRuntime(), zoneName, false, false);
         return 0;
     }
 }

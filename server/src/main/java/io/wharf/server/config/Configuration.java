@@ -36,9 +36,11 @@ public record Configuration(
             List<String> nodes,
             List<String> witnesses,
             long reservedMb,
+            long replacementDelaySeconds,
             @Nullable S3 s3) {
         public Storage {
             checkRange("reserved_mb", reservedMb, 256, Integer.MAX_VALUE);
+            checkRange("replacement_delay_seconds", replacementDelaySeconds, 0, Integer.MAX_VALUE);
             if (s3 != null && !nodes.isEmpty()) {
                 throw new UsageException("nodes and s3 exclude each other");
             }
@@ -197,7 +199,7 @@ public record Configuration(
     public Configuration withStorage(Path newSecretFile, List<String> storageNodes, List<String> witnesses) {
         return new Configuration(
                 newSecretFile,
-                new Storage(storageNodes, witnesses, storage.reservedMb, storage.s3),
+                new Storage(storageNodes, witnesses, storage.reservedMb, storage.replacementDelaySeconds, storage.s3),
                 compute,
                 clientTls,
                 nodeTls,

@@ -50,12 +50,12 @@ public final class StorageNodes {
     public String formatStatus() {
         ShardLayout layout = membership.readLayout();
         List<MapShard> shards = layout.getMap().getShardsList();
-        StringBuilder text = new StringBuilder("NODE  STATE     REPLICAS  KEYS\n");
+        StringBuilder text = new StringBuilder("NODE  STATE     REPLICAS  KEYS  ZONE\n");
         for (MapNode node : layout.getMap().getNodesList()) {
             List<MapShard> heldShards = shards.stream()
                     .filter(shard -> Shards.listMemberNodes(shard).contains(node.getIndex()))
                     .toList();
-            text.append("%-4d  %-8s  %8d  %3d%%\n"
+            text.append("%-4d  %-8s  %8d  %3d%%  %s\n"
                     .formatted(
                             node.getIndex(),
                             node.getState().name().toLowerCase(Locale.ROOT),
@@ -64,7 +64,8 @@ public final class StorageNodes {
                                     * heldShards.stream()
                                             .mapToInt(MapShard::getSlotCount)
                                             .sum()
-                                    / layout.getSlotCount()));
+                                    / layout.getSlotCount(),
+                            layout.getZone(node.getIndex())));
         }
         shards.stream()
                 .filter(Shards::isMoving)
@@ -75,6 +76,17 @@ public final class StorageNodes {
                                         .map(node -> "node " + node)
                                         .orElse("a lost node"),
                                 Shards.getMoveTarget(shard))));
+        layout.getMap().getNodesList().stream()
+                .filter(MapNode::getTimedOut)
+                .forEach(node ->
+                        text.append("Node %d was replaced because it was silent. It joins again if it returns.\n"
+                                .formatted(node.getIndex())));
+        if (layout.getMap().getZonesCount() > 0) {
+            layout.listCriticalZones()
+                    .forEach(zone -> text.append(
+                            "Storage would not survive the loss of %s, with two replicas of a shard or all witnesses.\n"
+                                    .formatted(zone.isEmpty() ? "the nodes without a zone" : "zone " + zone)));
+        }
         return text.append("Map version %d: %s.\n"
                         .formatted(
                                 layout.getVersion(), RebalancePlanner.isBalanced(layout) ? "balanced" : "rebalancing"))

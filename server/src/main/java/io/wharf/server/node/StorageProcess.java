@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -50,12 +51,17 @@ public record StorageProcess(Configuration configuration, int index, Path direct
         }
     }
 
-    /** Returns when the node has been closed, or throws the failure that stopped it. */
-    public void runNode(NodeRuntime runtime, boolean trustDisk, boolean acceptDataLoss) throws IOException {
+    /** Returns when the node has been closed, or throws the failure that stopped it. {@code zone} may be empty. */
+    public void runNode(NodeRuntime runtime, String zone, boolean trustDisk, boolean acceptDataLoss)
+            throws IOException {
         PrivateFiles.createDirectory(getDataDirectory(directory));
         RpcTransport transport = runtime.addService(StoreConnection.createTransport(configuration));
-        StorageNode node = runtime.addService(
-                StorageNode.startNode(createNodeConfig().withOverrides(trustDisk, acceptDataLoss), transport));
+        StorageNode node = runtime.addService(StorageNode.startNode(
+                createNodeConfig()
+                        .withPlacement(
+                                zone, Duration.ofSeconds(configuration.storage().replacementDelaySeconds()))
+                        .withOverrides(trustDisk, acceptDataLoss),
+                transport));
         Gauge.builder("wharf.storage.usable.bytes", () -> node.getStatus().usableBytes())
                 .register(runtime.getMeterRegistry());
         Gauge.builder(

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.FileChannels;
 import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.DiskUsage;
 import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.replica.BlobStore;
 import java.io.IOException;
@@ -117,7 +118,9 @@ final class FileBlobStore implements BlobStore {
                 }
                 pacer.writeChunk(chunk.getData().size(), (offset, length) -> {
                     FileChannels.writeFully(
-                            file, getFileOffset(chunk) + offset, chunk.getData().substring(offset, offset + length).asReadOnlyByteBuffer());
+                            file,
+                            getFileOffset(chunk) + offset,
+                            chunk.getData().substring(offset, offset + length).asReadOnlyByteBuffer());
                     file.force(false);
                 });
             }
@@ -220,6 +223,19 @@ final class FileBlobStore implements BlobStore {
             return directory.hasSpaceForMetadata();
         }
         return name.contains("/checkpoints/") ? directory.hasSpaceForCheckpoints() : hasSpace();
+    }
+
+    @Override
+    public DiskUsage measureDiskUsage() {
+        try (Stream<Path> files = Files.list(blobDirectory)) {
+            return DiskUsage.newBuilder()
+                    .setBlobBytes(
+                            files.mapToLong(file -> file.toFile().length()).sum())
+                    .setFreeBytes(directory.getFreeBytesForBlobs())
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Deletes the files of removed blobs and of uploads that have stopped. */

@@ -191,6 +191,10 @@ final class NodeDirectory {
         return usableBytes.get();
     }
 
+    long getFreeBytesForBlobs() {
+        return Math.max(0, getUsableBytes() - config.reservedBytes());
+    }
+
     boolean hasSpaceForBlobs() {
         return getUsableBytes() >= config.reservedBytes();
     }

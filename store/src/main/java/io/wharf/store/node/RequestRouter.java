@@ -41,7 +41,8 @@ final class RequestRouter implements AutoCloseable {
 
     private final Map<Request.OperationCase, LongAdder> requestCounts = new EnumMap<>(Request.OperationCase.class);
 
-    RequestRouter(NodeReplicas replicas, DiskWatchdog watchdog, BulkWritePacer pacer, Consumer<Throwable> failureHandler) {
+    RequestRouter(
+            NodeReplicas replicas, DiskWatchdog watchdog, BulkWritePacer pacer, Consumer<Throwable> failureHandler) {
         this.replicas = replicas;
         this.failureHandler = failureHandler;
         this.watchdog = watchdog;

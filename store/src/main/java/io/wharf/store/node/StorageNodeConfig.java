@@ -50,12 +50,15 @@ public record StorageNodeConfig(
 
     /** Sets the operator's overrides for one start, which {@link Settings} describes. */
     public StorageNodeConfig withOverrides(boolean trustDisk, boolean acceptDataLoss) {
-        Settings settings = new Settings(
-                taskSettings.exclusionTimeout(),
-                taskSettings.repairInterval(),
-                taskSettings.purgeInterval(),
-                trustDisk,
-                acceptDataLoss);
+        return withSettings(taskSettings.withOverrides(trustDisk, acceptDataLoss));
+    }
+
+    /** See {@link Settings}. */
+    public StorageNodeConfig withPlacement(String zone, Duration replacementDelay) {
+        return withSettings(taskSettings.withPlacement(zone, replacementDelay));
+    }
+
+    private StorageNodeConfig withSettings(Settings settings) {
         return new StorageNodeConfig(directory, nodeIndex, nodeAddresses, reservedBytes, scrubInterval, settings);
     }
 

@@ -108,7 +108,7 @@ public class PaxosObjectStore implements ObjectStore {
 
     @Override
     public void deleteObjects(List<String> keys) {
-        if (router.getLayout().getMap().getFormatVersion() < FormatFeature.VOTE_BATCHES.getFormatVersion()) {
+        if (!router.getLayout().allowsFeature(FormatFeature.VOTE_BATCHES)) {
             ObjectStore.super.deleteObjects(keys);
             return;
         }

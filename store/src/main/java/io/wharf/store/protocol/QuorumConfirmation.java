@@ -50,11 +50,11 @@ final class QuorumConfirmation {
             return true;
         }
         if (!hasThirdResponse()) {
-            Response response =
-                    pending.exchange().takeResponse(router.getEnvironment().getTimeNanos() + computeAttestationDelayNanos());
+            Response response = pending.exchange()
+                    .takeResponse(router.getEnvironment().getTimeNanos() + computeAttestationDelayNanos());
             if (response == null) {
- pending.shard().getLateNodes().add(getThirdNode());
- } else if (processResponse(response)) {
+                pending.shard().getLateNodes().add(getThirdNode());
+            } else if (processResponse(response)) {
                 return true;
             }
         }
@@ -76,7 +76,9 @@ final class QuorumConfirmation {
     private long computeAttestationDelayNanos() {
         return pending.shard().getLateNodes().contains(getThirdNode())
                 ? MIN_ATTESTATION_DELAY_NANOS
-                : Math.min(MIN_ATTESTATION_DELAY_NANOS + ATTESTATION_DELAY_FACTOR * quorumNanos, MAX_ATTESTATION_DELAY_NANOS);
+                : Math.min(
+                        MIN_ATTESTATION_DELAY_NANOS + ATTESTATION_DELAY_FACTOR * quorumNanos,
+                        MAX_ATTESTATION_DELAY_NANOS);
     }
 
     private int getThirdNode() {

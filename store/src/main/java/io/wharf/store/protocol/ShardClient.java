@@ -1,6 +1,5 @@
 package io.wharf.store.protocol;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -89,6 +89,10 @@ public final class ShardClient {
     /** Returns whether the operator has declared {@code node} lost. */
     public boolean isNodeLost(int node) {
         return router.getLayout().listNodes(MapNode.State.LOST).contains(node);
+    }
+
+    public boolean isNodeTimedOut(int node) {
+        return router.getLayout().isTimedOut(node);
     }
 
     /** Returns the highest epoch known to be stored by a quorum. No ballot may use a higher one. */
@@ -192,7 +196,8 @@ public final class ShardClient {
         IntSupplier timeoutExponent =
                 () -> findConfirmedQuorum(round, (_, _) -> true).isEmpty() ? timer.getRetryCount() : 0;
         if (!round.hasQuorum()
-                || new QuorumConfirmation(router, pending, round, environment.getTimeNanos() - startNanos).awaitConfirmation(deadlineNanos, timeoutExponent)) {
+                || new QuorumConfirmation(router, pending, round, environment.getTimeNanos() - startNanos)
+                        .awaitConfirmation(deadlineNanos, timeoutExponent)) {
             return round;
         }
         return new Round(findConfirmedQuorum(round, agreement), round.responses());

@@ -1,13 +1,18 @@
 package io.wharf.store.protocol;
 
 import com.google.protobuf.ByteString;
+import io.wharf.common.FormatFeature;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.ShardMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * One version of the shard map. A key hashes to a slot, and all keys of one log to the same. The slots form one partition
@@ -97,6 +102,45 @@ public final class ShardLayout {
         return map.getNodesList().stream()
                 .filter(node -> node.getIndex() == index)
                 .findFirst();
+    }
+
+    /** Begins the next version of the map, in which {@code node} is added or replaces the one with its index. */
+    public ShardMap.Builder startNextMap(MapNode node) {
+        Map<Integer, MapNode> nodes = new TreeMap<>();
+        map.getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
+        nodes.put(node.getIndex(), node);
+        return map.toBuilder().setVersion(getVersion() + 1).clearNodes().addAllNodes(nodes.values());
+    }
+
+    /** Returns whether {@code node} is being replaced because it is silent. */
+    public boolean isTimedOut(int node) {
+        return findNode(node).filter(MapNode::getTimedOut).isPresent();
+    }
+
+    public boolean allowsFeature(FormatFeature feature) {
+        return map.getFormatVersion() >= feature.getFormatVersion();
+    }
+
+    /** Returns the zone of a storage node or witness. Those that have declared none share the empty name. */
+    public String getZone(int node) {
+        return map.getZonesOrDefault(node, "");
+    }
+
+    /** Returns the zones whose loss would stop a shard: those with two of its replicas, or with one and all witnesses. */
+    public Set<String> listCriticalZones() {
+        Set<String> criticalZones = new TreeSet<>();
+        for (MapShard shard : map.getShardsList()) {
+            List<String> replicaZones =
+                    Shards.listMemberNodes(shard).stream().map(this::getZone).toList();
+            List<String> witnessZones = Witnesses.listNodes(shard).stream()
+                    .map(this::getZone)
+                    .distinct()
+                    .toList();
+            replicaZones.stream()
+                    .filter(zone -> Collections.frequency(replicaZones, zone) > 1 || witnessZones.equals(List.of(zone)))
+                    .forEach(criticalZones::add);
+        }
+        return criticalZones;
     }
 
     /** Returns the indexes of the nodes that have one of {@code states}. */

@@ -6,9 +6,7 @@ import io.wharf.store.proto.MapNode.State;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.ShardMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -90,7 +88,7 @@ public final class StoreMembership {
             MapNode node = layout.findNode(index)
                     .orElseThrow(() -> new IllegalArgumentException("no storage node has index " + index));
             if (node.getState() == State.REMOVED || node.getState() == State.LOST) {
-                return node;
+                return node.toBuilder().clearTimedOut().build();
             }
             if (node.getState() == State.ACTIVE
                     && layout.listNodes(State.ACTIVE).size() <= ShardLayout.REPLICA_COUNT) {
@@ -103,6 +101,7 @@ public final class StoreMembership {
             }
             return node.toBuilder()
                     .setState(isLost ? State.LOST : State.DRAINING)
+                    .clearTimedOut()
                     .build();
         });
     }
@@ -132,13 +131,7 @@ public final class StoreMembership {
             if (layout.findNode(index).equals(Optional.of(node))) {
                 return;
             }
-            Map<Integer, MapNode> nodes = new TreeMap<>();
-            layout.getMap().getNodesList().forEach(other -> nodes.put(other.getIndex(), other));
-            nodes.put(index, node);
-            ShardMap.Builder map = layout.getMap().toBuilder()
-                    .setVersion(layout.getVersion() + 1)
-                    .clearNodes()
-                    .addAllNodes(nodes.values());
+            ShardMap.Builder map = layout.startNextMap(node);
             if (layout.findNode(index).isEmpty()) {
                 router.copyConfiguredAddresses(map);
             }

@@ -13,6 +13,7 @@ import io.wharf.store.protocol.BlobDownload;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +120,7 @@ final class BlobReconciler {
         // A departing replica comes first, because it serves no votes.
         int source = Shards.listBlobSources(shard.getShard()).stream()
                 .filter(node -> node != nodeIndex)
-                .findFirst()
+                .min(Comparator.comparing(shard::isNodeTimedOut))
                 .orElseThrow();
         TransferPacer pacer = new TransferPacer(
                 shard.getEnvironment(),

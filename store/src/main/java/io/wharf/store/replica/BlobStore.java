@@ -2,6 +2,7 @@ package io.wharf.store.replica;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.DiskUsage;
 import org.jspecify.annotations.Nullable;
 
 /** A node's blobs. Thread-safe. */
@@ -26,6 +27,9 @@ public interface BlobStore {
 
     /** Removes the blob if it exists, without waiting for the disk. */
     void removeBlob(ByteString blobId);
+
+    /** Takes time in proportion to the number of blobs. */
+    DiskUsage measureDiskUsage();
 
     boolean hasSpace();
 

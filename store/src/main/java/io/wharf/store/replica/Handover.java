@@ -1,12 +1,14 @@
 package io.wharf.store.replica;
 
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets the target of a move take the place of its predecessor. To the rest of the protocol, the replica at that position
  * stops and then restarts: with the predecessor's records and state, or with an empty disk if the predecessor is lost.
+ * A copy from a complete pair replaces all votes of the replica that it has excluded, so a silent predecessor is no bad disk.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -31,8 +34,9 @@ final class Handover {
     /** Copies the records while the predecessor still votes, which keeps the time with only two voters short. */
     void copyInAdvance() {
         if (!replica.isRestored()) {
-            Peer source = Peer.fetchReplica(
-                    shard, Shards.findMoveSource(shard.getShard()).orElseThrow());
+            int predecessor = Shards.findMoveSource(shard.getShard()).orElseThrow();
+            Peer source =
+                    findSubstitute(predecessor, predecessor).orElseGet(() -> Peer.fetchReplica(shard, predecessor));
             RecordCopy.copyHigherRecords(
                     Peer.fetchReplica(shard, nodeIndex), List.of(source), RecordCopy.LostValues.SKIP);
             replica.setRestored(true);
@@ -55,12 +59,13 @@ final class Handover {
                 .setUnidentified(true)
                 .build();
         if (shard.getShard().hasDeparting()) {
-            // In this version of the shard the source accepts no write, so one pass yields an exact copy.
-            Peer source =
-                    Peer.fetchReplica(shard, shard.getShard().getDeparting().getNode());
+            // In this version of the shard the predecessor accepts no write, so one pass yields an exact copy of it.
+            int predecessor = shard.getShard().getDeparting().getNode();
+            Optional<Peer> substitute = findSubstitute(predecessor, nodeIndex);
+            Peer source = substitute.orElseGet(() -> Peer.fetchReplica(shard, predecessor));
             RecordCopy.discardDifferingRecords(self, source);
             RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY);
-            state = source.getState();
+            state = substitute.isPresent() ? deriveExcludedState(source.getState()) : source.getState();
         }
         // Once both have this version, a predecessor that is unaware of it finds no partner for a quorum.
         // Witnesses refuse such a pair too, so with them a replica that has its predecessor's state need not wait.
@@ -76,5 +81,24 @@ final class Handover {
         }
         self.callInGeneration(shard.createRequest().setFinishHandover(state));
         LOG.info("took over a replica of shard {}", shard.getShard().getFirstSlot());
+    }
+
+    /** Returns the source to use instead of a silent {@code predecessor}, whose position {@code member} has in this version. */
+    private Optional<Peer> findSubstitute(int predecessor, int member) {
+        return shard.isNodeTimedOut(predecessor)
+                ? Peer.findCompletePair(Peer.pollReplicas(shard).values(), member)
+                : Optional.empty();
+    }
+
+    /** Returns the state of an intact replica that has every vote up to its exclusion by the owner of {@code completeState}. */
+    private static ShardState deriveExcludedState(ShardState completeState) {
+        return completeState.toBuilder()
+                .clearExcludedNode()
+                .clearComplete()
+                .clearSyncedEpoch()
+                .setVersion(DiskVersion.newBuilder()
+                        .setJoinEpoch(Math.max(0, completeState.getSyncedEpoch() - 1))
+                        .setChangeCount(Long.MAX_VALUE))
+                .build();
     }
 }

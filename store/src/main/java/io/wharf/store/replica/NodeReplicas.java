@@ -196,6 +196,9 @@ public final class NodeReplicas {
         if (request.hasGetMap()) {
             return reportMap(Reply.Code.OK, request, assignment);
         }
+        if (request.hasGetDiskUsage()) {
+            return Messages.createReply(Reply.Code.OK).setDiskUsage(blobs.measureDiskUsage());
+        }
         if (request.hasReadBlocks()) {
             // A blob never changes, so any copy will do.
             ByteString data = blobs.readBlocks(request.getReadBlocks());

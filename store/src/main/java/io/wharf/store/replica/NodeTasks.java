@@ -92,6 +92,10 @@ public final class NodeTasks {
         runner.startTask("rebalance", this::advanceMap, this::getPlanInterval, () -> false);
         runner.startTask(
                 "drop", new ShardDrop(router, replicas)::dropUnassignedShards, settings::repairInterval, () -> false);
+        if (settings.replacementDelay().isPositive()) {
+            NodeReplacement replacement = new NodeReplacement(router, register, nodeIndex, settings.replacementDelay());
+            runner.startTask("replace", replacement::replaceSilentNode, settings::repairInterval, () -> false);
+        }
     }
 
     /** Returns whether the node is known to have a current map, has read all its data, and none of its replicas lacks any. */
@@ -173,6 +177,7 @@ public final class NodeTasks {
             confirmedMapVersion = register.readLayout().getVersion();
             replicas.confirmMap();
         }
+        new NodeRegistration(router, register, nodeIndex, settings.zone()).updateMap();
         if (router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)) {
             RebalancePlanner.planNextMap(register.readLayout(), router, witnessCount)
                     .filter(register::tryWriteMap)

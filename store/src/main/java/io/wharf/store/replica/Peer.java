@@ -11,11 +11,13 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
+import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -65,6 +67,17 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
                         .mapToLong(peer -> peer.getState().getEpoch())
                         .max()
                         .orElseThrow();
+    }
+
+    /** Returns one of two {@code peers} that vote, and hold every chosen value and its blob without {@code excludedNode}. */
+    static Optional<Peer> findCompletePair(Collection<Peer> peers, int excludedNode) {
+        return peers.stream()
+                .filter(peer -> peer.status().getVoting()
+                        && peer.status().getRestored()
+                        && peer.getState().getComplete()
+                        && Records.excludesNode(peer.getState(), excludedNode))
+                .skip(1)
+                .findFirst();
     }
 
     /** Returns the member of the shard that is neither this one nor {@code partner}. */

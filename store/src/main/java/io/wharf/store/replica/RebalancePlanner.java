@@ -135,15 +135,20 @@ public final class RebalancePlanner {
 
     /** The swap stops one voter, so it waits until all three vote. One may lack blobs, since only a move relieves a full disk. */
     private void swapMember(MapShard shard, MapShard.Builder next) {
-        if (!hasState(shard.getIncoming(), State.ACTIVE)) {
+        if (!hasState(shard.getIncoming(), State.ACTIVE)
+                || placement.hasOtherTimedOutMember(shard, shard.getMovingPosition())) {
             next.clearMove().clearMovingPosition();
-        } else if (fetchTargetStatus(shard).getRestored() && hasThreeVoters(shard)) {
+        } else if (fetchTargetStatus(shard).getRestored() && canSpareMovingMember(shard)) {
             next.setDeparting(shard.getMembers(shard.getMovingPosition()))
                     .setMembers(shard.getMovingPosition(), shard.getIncoming());
         }
     }
 
-    private boolean hasThreeVoters(MapShard shard) {
+    private boolean canSpareMovingMember(MapShard shard) {
+        int movingNode = shard.getMembers(shard.getMovingPosition()).getNode();
+        if (layout.isTimedOut(movingNode)) {
+            return Peer.findCompletePair(pollMembers(shard), movingNode).isPresent();
+        }
         return pollMembers(shard).stream()
                         .filter(peer -> peer.status().getVoting()
                                 && peer.status().getVerified()
@@ -158,7 +163,8 @@ public final class RebalancePlanner {
             next.setRebuilding(true);
         } else if (isUp(fetchTargetStatus(shard))) {
             next.clearMove().clearMovingPosition();
-        } else if (hasState(shard.getMembers(shard.getMovingPosition()), State.DRAINING) && hasThreeVoters(shard)) {
+        } else if (hasState(shard.getMembers(shard.getMovingPosition()), State.DRAINING)
+                && canSpareMovingMember(shard)) {
             redirectMove(shard, next);
         }
     }
@@ -169,7 +175,7 @@ public final class RebalancePlanner {
      */
     private void redirectMove(MapShard shard, MapShard.Builder next) {
         Shards.findMoveSource(shard)
-                .or(() -> placement.reserveReplacement(shard))
+                .or(() -> placement.reserveReplacement(shard, shard.getMovingPosition()))
                 .ifPresent(node -> next.setDeparting(shard.getMembers(shard.getMovingPosition()))
                         .setMembers(shard.getMovingPosition(), createMember(node)));
     }
@@ -179,7 +185,7 @@ public final class RebalancePlanner {
         if (pollMembers(shard).stream().filter(peer -> peer.node() != lostNode).count()
                 == ShardLayout.REPLICA_COUNT - 1) {
             placement
-                    .reserveReplacement(shard)
+                    .reserveReplacement(shard, position)
                     .ifPresent(node -> next.setMembers(position, createMember(node))
                             .setMovingPosition(position)
                             .setRebuilding(true));

@@ -13,25 +13,51 @@ public final class ReplicaTasks {
     static final Duration RECOVERY_INTERVAL = Duration.ofMillis(100);
 
     /**
-     * The timing of the tasks.
+     * The timing of the tasks, and the operator's choices.
      *
      * @param exclusionTimeout how long a replica must be silent before the other two exclude it
      * @param repairInterval the pause between comparisons with the peers
      * @param purgeInterval the pause between purges; a tombstone lives for one to two of them
      * @param trustDisk whether to vote after this start although only one peer answers
      * @param acceptDataLoss whether, until the node is up, an empty or old disk is rebuilt from one peer if the other is empty or old too
+     * @param zone the node's failure domain, or an empty string to keep that of the shard map
+     * @param replacementDelay how long a node must be silent before the others rebuild its replicas; zero for never
      */
     public record Settings(
             Duration exclusionTimeout,
             Duration repairInterval,
             Duration purgeInterval,
             boolean trustDisk,
-            boolean acceptDataLoss) {
+            boolean acceptDataLoss,
+            String zone,
+            Duration replacementDelay) {
         public static final Settings DEFAULT =
-                new Settings(Duration.ofSeconds(3), Duration.ofSeconds(5), Duration.ofSeconds(30), false);
+                new Settings(Duration.ofSeconds(3), Duration.ofSeconds(5), Duration.ofSeconds(30));
 
-        public Settings(Duration exclusionTimeout, Duration repairInterval, Duration purgeInterval, boolean trustDisk) {
-            this(exclusionTimeout, repairInterval, purgeInterval, trustDisk, false);
+        public Settings(Duration exclusionTimeout, Duration repairInterval, Duration purgeInterval) {
+            this(exclusionTimeout, repairInterval, purgeInterval, false, false, "", Duration.ZERO);
+        }
+
+        public Settings withOverrides(boolean newTrustDisk, boolean newAcceptDataLoss) {
+            return new Settings(
+                    exclusionTimeout,
+                    repairInterval,
+                    purgeInterval,
+                    newTrustDisk,
+                    newAcceptDataLoss,
+                    zone,
+                    replacementDelay);
+        }
+
+        public Settings withPlacement(String newZone, Duration newReplacementDelay) {
+            return new Settings(
+                    exclusionTimeout,
+                    repairInterval,
+                    purgeInterval,
+                    trustDisk,
+                    acceptDataLoss,
+                    newZone,
+                    newReplacementDelay);
         }
     }
 

@@ -12,10 +12,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Decides which shards to split and where to put replicas, so that the active nodes hold equally many slots. */
+/** Decides which shards to split and where to put replicas, so that each shard spans as many zones as possible, and then the active nodes hold equally many slots. */
 final class ShardPlacement {
     /** The replica at {@code position} of the shard at {@code shardIndex} in the map moves to {@code targetNode}. */
     record Move(int shardIndex, int position, int targetNode) {}
+
+    /** Outweighs any difference of slot counts. */
+    private static final int ZONE_WEIGHT = 1 << 24;
 
     private final ShardLayout layout;
     private final List<Integer> activeNodes;
@@ -48,9 +51,9 @@ final class ShardPlacement {
                 && shard.getSlotCount() > Math.max(1, layout.getSlotCount() / activeNodes.size());
     }
 
-    /** Returns the node with the fewest slots that may replace a member of {@code shard}, and counts the shard for it. */
-    Optional<Integer> reserveReplacement(MapShard shard) {
-        Optional<Integer> target = findTarget(shard);
+    /** Returns the best node to replace the member of {@code shard} at {@code position}, and counts the shard for it. */
+    Optional<Integer> reserveReplacement(MapShard shard, int position) {
+        Optional<Integer> target = findTarget(shard, position);
         target.ifPresent(node -> slotCounts.merge(node, shard.getSlotCount(), Integer::sum));
         return target;
     }
@@ -61,13 +64,18 @@ final class ShardPlacement {
         int bestGain = 0;
         for (int index = 0; index < layout.getMap().getShardsCount(); index++) {
             MapShard shard = layout.getMap().getShards(index);
-            Optional<Integer> target = findTarget(shard).filter(node -> !busyNodes.contains(node));
-            if (movingShardIndexes.contains(index) || isOversized(shard) || target.isEmpty()) {
+            if (movingShardIndexes.contains(index) || isOversized(shard)) {
                 continue;
             }
             for (int position = 0; position < ShardLayout.REPLICA_COUNT; position++) {
                 int source = shard.getMembers(position).getNode();
-                int gain = busyNodes.contains(source) ? 0 : computeGain(shard, source, target.get());
+                Optional<Integer> target = findTarget(shard, position).filter(node -> !busyNodes.contains(node));
+                if ((busyNodes.contains(source) && !layout.isTimedOut(source))
+                        || target.isEmpty()
+                        || hasOtherTimedOutMember(shard, position)) {
+                    continue;
+                }
+                int gain = computeGain(shard, position, target.get());
                 if (gain > bestGain) {
                     bestGain = gain;
                     bestMove = new Move(index, position, target.get());
@@ -85,25 +93,53 @@ final class ShardPlacement {
         return Optional.ofNullable(bestMove);
     }
 
-    /** A move between active nodes must narrow their difference, which makes every sequence of moves finite. */
-    private int computeGain(MapShard shard, int source, int target) {
+    /** Such a member blocks every move but its own. */
+    boolean hasOtherTimedOutMember(MapShard shard, int position) {
+        return Shards.listMemberNodes(shard).stream()
+                .anyMatch(node -> node != shard.getMembers(position).getNode() && layout.isTimedOut(node));
+    }
+
+    /** Returns by how many zones {@code shard} grows if {@code target} replaces the member at {@code position}: -1, 0 or 1. */
+    private int computeZoneGain(MapShard shard, int position, int target) {
+        return Boolean.compare(
+                sharesZone(shard, position, shard.getMembers(position).getNode()), sharesZone(shard, position, target));
+    }
+
+    private boolean sharesZone(MapShard shard, int ignoredPosition, int node) {
+        for (int position = 0; position < ShardLayout.REPLICA_COUNT; position++) {
+            if (position != ignoredPosition
+                    && layout.getZone(shard.getMembers(position).getNode()).equals(layout.getZone(node))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A move between active nodes must add a zone, or else keep them and narrow the nodes' difference, which makes every sequence of moves finite. */
+    private int computeGain(MapShard shard, int position, int target) {
+        int source = shard.getMembers(position).getNode();
         if (!activeNodes.contains(source)) {
             return Integer.MAX_VALUE - getSlotCount(target);
         }
         // Draining comes first, because it changes which nodes have too few slots.
         return layout.listNodes(State.DRAINING, State.LOST).isEmpty()
-                ? getSlotCount(source) - getSlotCount(target) - shard.getSlotCount()
+                ? ZONE_WEIGHT * computeZoneGain(shard, position, target)
+                        + getSlotCount(source)
+                        - getSlotCount(target)
+                        - shard.getSlotCount()
                 : 0;
     }
 
-    private Optional<Integer> findTarget(MapShard shard) {
+    private Optional<Integer> findTarget(MapShard shard, int position) {
         List<Integer> members = Shards.listMemberNodes(shard);
         return activeNodes.stream()
                 .filter(node -> !members.contains(node))
-                .min(Comparator.comparingInt(this::getSlotCount).thenComparing(busyNodes::contains));
+                .min(Comparator.comparing((Integer node) -> sharesZone(shard, position, node))
+                        .thenComparingInt(this::getSlotCount)
+                        .thenComparing(busyNodes::contains));
     }
 
-    private int getSlotCount(int node) {
+    int getSlotCount(int node) {
         return slotCounts.getOrDefault(node, 0);
     }
 }

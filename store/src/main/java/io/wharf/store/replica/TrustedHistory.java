@@ -6,7 +6,9 @@ import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.protocol.MapRegister;
+import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.replica.Differences.Difference;
 import java.util.Comparator;
@@ -121,10 +123,10 @@ final class TrustedHistory {
     private static boolean holdsLatestMap(Peer target) {
         Request.Builder request = target.shard().createRequest();
         request.getFetchRecordsBuilder().addRecordsBuilder().setKey(MapRegister.KEY);
-        return target.queryReplica(request)
-                .getRecords(0)
-                .getContent()
-                .equals(target.shard().getLatestMap().toByteString());
+        return Messages.parseMessage(
+                        ShardMap.parser(),
+                        target.queryReplica(request).getRecords(0).getContent())
+                .equals(target.shard().getLatestMap());
     }
 
     private static void discardRecords(Peer target, List<Difference> differences) {

@@ -1,9 +1,9 @@
 package io.wharf.store.node;
 
-import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.protocol.BlobFormat;
@@ -21,7 +21,8 @@ class FileBlobStoreTest {
     void deletesARefusedUploadBeforeAnIdleOne(@TempDir Path directory) throws IOException {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         FileBlobStore blobs = new FileBlobStore(
-                new NodeDirectory(new StorageNodeConfig(directory, 0, Map.of(0, address, 1, address, 2, address))), new BulkWritePacer(Ticker.systemTicker()));
+                new NodeDirectory(new StorageNodeConfig(directory, 0, Map.of(0, address, 1, address, 2, address))),
+                new BulkWritePacer(Ticker.systemTicker()));
         assertThat(blobs.writeChunk(createChunk("idle", 0))).isFalse();
         assertThat(blobs.writeChunk(createChunk("refused", 0))).isFalse();
 

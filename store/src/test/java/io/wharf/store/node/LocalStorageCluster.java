@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /** Storage nodes in this process, with real sockets and disks, and short background intervals. */
 public final class LocalStorageCluster implements AutoCloseable {
     private static final Settings SETTINGS =
-            new Settings(Duration.ofSeconds(2), Duration.ofMillis(300), Duration.ofMillis(300), false);
+            new Settings(Duration.ofSeconds(2), Duration.ofMillis(300), Duration.ofMillis(300));
 
     private final Path directory;
     private final PortRange ports = PortRange.reservePorts();

@@ -2,6 +2,7 @@ package io.wharf.store.simulation;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.DiskUsage;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.replica.BlobStore;
 import io.wharf.store.replica.CorruptRecordException;
@@ -22,6 +23,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
     private final Map<ByteString, ByteString> blobs = new TreeMap<>(Records.KEY_ORDER);
     private final NavigableSet<ByteString> unreadableKeys = new TreeSet<>(Records.KEY_ORDER);
     private boolean full;
+    private long freeBytes = Long.MAX_VALUE;
     private boolean admitsCompletions = true;
 
     SimulatedDisk copyBlobs() {
@@ -60,6 +62,20 @@ final class SimulatedDisk implements RowStore, BlobStore {
     void setFull(boolean full) {
         this.full = full;
         admitsCompletions |= !full;
+    }
+
+    /** Changes only what {@link #measureDiskUsage} reports. */
+    void setFreeBytes(long freeBytes) {
+        this.freeBytes = freeBytes;
+    }
+
+    @Override
+    public DiskUsage measureDiskUsage() {
+        return DiskUsage.newBuilder()
+                .setBlobBytes(
+                        blobs.values().stream().mapToLong(ByteString::size).sum())
+                .setFreeBytes(full ? 0 : freeBytes)
+                .build();
     }
 
     /** Lasts until the disk has space again. */

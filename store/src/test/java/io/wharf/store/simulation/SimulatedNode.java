@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /** A storage node: the production replicas and tasks over a simulated process and disk. */
 final class SimulatedNode {
     private static final Settings SETTINGS =
-            new Settings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofMillis(500), false);
+            new Settings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofMillis(500));
     private static final long MAX_SYNC_NANOS = 3_000_000;
     private static final String ROW_KINDS = "BCDLMPRSTW";
 
@@ -173,18 +173,22 @@ final class SimulatedNode {
 
     /** Applies to the following starts. */
     void trustDisk() {
-        settings = new Settings(SETTINGS.exclusionTimeout(), SETTINGS.repairInterval(), SETTINGS.purgeInterval(), true);
+        settings = settings.withOverrides(true, false);
     }
 
     /** Applies to the following starts. */
     void acceptDataLoss() {
-        settings = new Settings(
-                SETTINGS.exclusionTimeout(), SETTINGS.repairInterval(), SETTINGS.purgeInterval(), false, true);
+        settings = settings.withOverrides(false, true);
     }
 
     /** Applies to the following starts. */
     void clearRecoveryOptions() {
-        settings = SETTINGS;
+        settings = settings.withOverrides(false, false);
+    }
+
+    /** Applies to the following starts. */
+    void setPlacement(String zone, Duration replacementDelay) {
+        settings = settings.withPlacement(zone, replacementDelay);
     }
 
     void emptyDisk() {

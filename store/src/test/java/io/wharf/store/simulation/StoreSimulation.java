@@ -136,6 +136,17 @@ final class StoreSimulation {
         }
     }
 
+    /** Gives each node a random zone, and has silent nodes replaced after a delay that many outages exceed. */
+    void enableAutomaticPlacement() {
+        nodes.forEach(node -> node.setPlacement("zone-" + random.nextInt(3), Duration.ofSeconds(1)));
+        if (faults.countStorageNodes() > ShardLayout.REPLICA_COUNT) {
+            // The other outages usually end before the handover.
+            loop.scheduleAction(
+                    random.nextLong(FAULT_PHASE.toNanos() / 2),
+                    () -> faults.restartNode(random.nextInt(ShardLayout.REPLICA_COUNT), FAULT_PHASE.toNanos() / 2));
+        }
+    }
+
     Summary runSimulation() {
         try {
             runFaultPhase();

@@ -33,9 +33,9 @@ class StoreSimulationTest {
             PlantedBug.NO_VERSION_CHECK,
             84L,
             PlantedBug.NO_ATTESTATION,
-            22L,
+            24L,
             PlantedBug.NO_EXCLUSION_RECORD,
-            138L);
+            149L);
 
     static Summary runSeed(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
         return runSimulation(seed, new StoreSimulation(seed, bug, hasPartialDiskFaults));
@@ -95,6 +95,18 @@ class StoreSimulationTest {
                 .parallel()
                 .map(seed -> runSimulation(seed, new StoreSimulation(seed, PlantedBug.NONE, seed % 2 == 0, true))
                         .operationCount());
+        assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
+    }
+
+    @Test
+    void staysLinearizableWithZonesAndReplacedNodes() {
+        LongStream operationCounts = LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEED_COUNT, 2))
+                .parallel()
+                .map(seed -> {
+                    StoreSimulation simulation = new StoreSimulation(seed, PlantedBug.NONE, seed % 2 == 0, true);
+                    simulation.enableAutomaticPlacement();
+                    return runSimulation(seed, simulation).operationCount();
+                });
         assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
     }
 
