@@ -8,8 +8,8 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.duckdb.DuckDbTypes;
-import io.wharf.server.node.ComputeNode;
 import io.wharf.table.parquet.ParquetWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -90,7 +90,7 @@ class LoadCommandTest {
                 "etl-0",
                 "CREATE TABLE events (amount int, tags text[], photos bytea[], attributes jsonb, counts jsonb)");
         Path file = directory.resolve("events.parquet");
-        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
+        try (DuckDbInstance duckDb = openDuckDb();
                 DuckDbConnection connection = duckDb.connect()) {
             connection.execute("""
         COPY (FROM (VALUES (30::DOUBLE, ['a,"b', NULL, 'NULL'], ['\\x00a'::BLOB], {'k': 'x y'}, MAP {'m': [1]}),
@@ -111,7 +111,7 @@ class LoadCommandTest {
     void loadsPartitionedDirectory() throws Exception {
         cluster.executeSql("etl-0", "CREATE TABLE sales (id int, region text, year int)");
         Path dataset = directory.resolve("sales.parquet");
-        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
+        try (DuckDbInstance duckDb = openDuckDb();
                 DuckDbConnection connection = duckDb.connect()) {
             connection.execute("COPY (FROM (VALUES (1, 'a/b c+d', 2024), (2, NULL, 2025)) t(id, region, year)) TO "
                     + DuckDbTypes.quoteString(dataset.toString())
@@ -221,7 +221,7 @@ class LoadCommandTest {
                         .lines()
                         .toList());
         Path renamedFile = Files.move(file, directory.resolve("exported.parquet"));
-        try (DuckDbInstance duckDb = ComputeNode.openFileCodec(directory);
+        try (DuckDbInstance duckDb = openDuckDb();
                 DuckDbConnection connection = duckDb.connect()) {
             String sql = "SELECT string_agg(column_type, ', ') FROM (DESCRIBE FROM read_parquet(%s))"
                     .formatted(DuckDbTypes.quoteString(renamedFile.toString()));
@@ -268,5 +268,10 @@ class LoadCommandTest {
         assertThat(cluster.runWharf("export", query, "--overwrite", file.toString()))
                 .contains("Exported 0 rows");
         assertThat(file).content(StandardCharsets.ISO_8859_1).startsWith("PAR1").contains("amount");
+    }
+
+    private static DuckDbInstance openDuckDb() {
+        return DuckDbInstance.open(
+                new DuckDbSettings(1, 1L << 30, directory.resolve("spill"), List.of(directory), false));
     }
 }
