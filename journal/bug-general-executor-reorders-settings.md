@@ -20,3 +20,7 @@ The calls of a select list run before its `ORDER BY`, and after it in PostgreSQL
 **Cost.** A `current_setting` that the statement may change is called for each row, and selects no index or file.
 
 **Tests.** `setting_calls.sql` of `DifferentialTest`. `QueryKnownIssuesTest.subqueryReadsSettingThatOuterQueryChanges` and `changesSettingAfterSort` are expected to fail.
+
+**Later.** `RowByRowQuery` replaced `SettingCalls` and `SettingReplay`, and removed that limit. The nodes that change a setting, or read one between its changes, pass on one row at a time,
+and all other subplans run as ordinary queries with the current row as parameters. A subquery in `FROM` that sets a value therefore runs first, and a `current_setting` above it is a constant again.
+A row-by-row mode of the local executor was rejected, because its budget would pass a large statement to DuckDB, and so restore the wrong order. The cost is that such rows are collected in the heap.

@@ -32,3 +32,5 @@ It [shows no hidden value](bug-error-shows-hidden-value.md).
 **Cost.** A query with such a column and a true data exception runs up to three times before it fails, the last time with the slower plan. Some queries succeed that fail in PostgreSQL, which computes all columns of a materialized `WITH` query.
 
 **Tests.** `late_projections.sql` of `DifferentialTest`, and `LateProjectionTest`, whose `ignoresErrorOfRemovedRow...` tests are expected to fail.
+
+**Later.** [One placement pass](evaluation-order.md#one-placement-pass) replaced the second run, and those tests pass.

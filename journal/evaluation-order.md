@@ -46,3 +46,62 @@ range. DuckDB leaked through none, since it knows that these can throw.
 ## What remains
 
 Row counts in `EXPLAIN`, and response times, depend on hidden rows.
+
+## One placement pass
+
+Eight classes had come to patch this problem, with two lists of function names for "can fail", and two reruns after an error: one
+with [late projections](bug-projection-fails-before-join.md), one with [guarded range keys](bug-guarded-subqueries.md#keys-of-range-joins).
+A rerun cannot follow the first batch, and it covered no overflow. Of 300 generated queries on views with failing rows
+(`computed_columns.grammar` and two further forms), run on both executors, 221 of the 600 outcomes differed from PostgreSQL's. After the change,
+13 did: one error that PostgreSQL does not raise, and 12 answers where PostgreSQL's plan fails on a removed row.
+
+| Part | Job |
+|---|---|
+| `FailureRule`, on each function | Yields the `FailureMode` of a call, from which `isLeakproof` and `canFail` follow |
+| `Plan.SecurityBarrier` | The binder's mark of hidden rows |
+| `PredicatePlacement` | Copies conditions below the groupings, sorts and lateral joins that need a fallible column |
+| `ColumnDeferral`, `UnionDeferral` | Move every other fallible column up to its first use |
+| `Speculation` | Computes a costly deferred column early as well |
+| `BarrierLowering`, `GuardedConditions` | Keep DuckDB from undoing that. Most of their code is the earlier barrier code |
+
+`GuardLowering` and `GuardedSubquery` stay. They make up for DuckDB's turning a subquery in a branch into a join, which no placement prevents.
+The local executor gets only the deferral, since its planner pushes all conditions itself, and a second copy of one would change the shape of a summary.
+
+### Late columns without their cost
+
+Computing a column late had been 30 times slower for a dimension's JSON field, because each fact row computed it.
+
+| Option | Result |
+|---|---|
+| Compute it early in DuckDB's `TRY`, and late where that failed | Not built. After one error, `TRY` evaluates the chunk row by row, with an exception for each failing row. The tables that need this have millions of them |
+| The same, only for inputs that are much smaller than the largest | Not built. Every threshold leaves a slow case on each side, and it misses a column that many branches read |
+| Compute it early in calls that share a flag. The first error sets the flag, and the rows from then on carry their operands instead | Chosen. Clean data costs what it did, and dirty data what the rerun did |
+
+A union now shares operand columns among its branches, so its plan grows linearly.
+
+### Join keys without a rerun
+
+A guarded inequality's key is the greatest or least value of its type where it fails, and the guarded condition decides on the matches. A join on `OR` pairs a row whose key fails
+with all rows. Both use `TRY`, which replaced the 128-bit keys and works for any expression. Doing so for arithmetic on numerics took TPC-DS query 58 from 260 to 470 ms, so those keys stay unguarded.
+
+A correlated subquery that can fail now gets its barrier above the whole join. On one relation, it made DuckDB apply the join's keys after a cross product.
+
+CPU milliseconds of the node and its workers, on four cores of a busy machine: medians of three alternating runs, with the local executor off. Repeated measurements of one query differed by up to a factor of 2.
+
+| Query | Before | After |
+|---|---|---|
+| 2 million rows joined with 200 that compute `(document::jsonb ->> 'k7')::int` | 180 | 180 |
+| Five conversions on the 2 million rows, below the join | 1,090 | 950 |
+| A conversion that fails on half of them | 370 | 400 |
+| Band join of integers with 30 million matches | 2,400 | 2,910 |
+| Join on `a = b + 1 OR a = b - 1`, a million rows each | 1,060 | 810 |
+| TPC-DS at scale 0.3: query 30; query 81; all 99 | 120; 220; 16,100 | 60; 60; 15,850 |
+
+### Mistakes on the way
+
+- Any projection above a barrier first stood in for it. A view that is `SELECT *` has none of its own, so that was the reader's, through which DuckDB inlined `date_trunc('fortnight', ...)`
+  into a pushed condition. `SecurityBarrierTest` caught the leak.
+- `SymbolAllocator` replaced fixed ranges of ids. A key join allocated after its source alone, and so reused the id of the target's key. `KeyJoinTest` caught that.
+- Setting unused columns to NULL did not fix the XX000 of a nested `LATERAL`: a removed subquery makes further symbols unused. The cause was that a summary bound outer values that no row needs. `nested_queries.grammar` showed it.
+
+**Not covered.** The limit on the size of one value counts as no error of a function, so it may depend on a hidden row.

@@ -23,3 +23,10 @@ SELECT * FROM (VALUES (1), (3), (2147483647), (NULL)) a(x) LEFT JOIN generate_se
 SELECT * FROM (VALUES (1), (3), (2147483647), (NULL)) a(x), generate_series(1, 5) y WHERE x = y OR (x < 9 AND x + 1 = y) OR x = y * 3;
 SELECT * FROM (VALUES (2), (-9223372036854775808)) a(x) JOIN generate_series(1, 5) y ON x = y - 1 OR (x > 0 AND x * x = y);
 SELECT * FROM generate_series(1, 5) x LEFT JOIN generate_series(1, 5) y ON x IN (y - 1, y + 1);
+SELECT * FROM (VALUES (1), (2147483647)) a(x) WHERE EXISTS (SELECT FROM generate_series(4, 5) y WHERE x < y AND x * 2 < y);
+SELECT * FROM (VALUES (1), (2147483647)) a(x) WHERE EXISTS (SELECT FROM generate_series(4, 5) y WHERE x <> y AND x * 2 < y);
+SELECT x, (SELECT count(*) FROM generate_series(1, 5) y WHERE x = y AND x * 2 > y) FROM (VALUES (1), (2147483647)) a(x);
+SELECT * FROM (VALUES (1::float8), (1e308), (NULL)) a(x) JOIN generate_series(4, 5) y ON x < y AND x * 3 <= y;
+SELECT * FROM (VALUES (1, '2.5'), (9, 'none')) a(x, s) JOIN generate_series(2, 5) y ON x < y AND s::numeric < y AND y >= s::numeric(4, 1);
+SELECT * FROM (VALUES (1), (2147483647)) a(x) JOIN generate_series(1, 5) y ON x = y OR x * 2 + 1 = y;
+SELECT * FROM (VALUES (1, '2'), (9, 'none'), (3, NULL)) a(x, s) LEFT JOIN generate_series(1, 5) y ON x = y OR (x < 9 AND s::int = y + 2 - 1);

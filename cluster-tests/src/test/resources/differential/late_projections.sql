@@ -52,3 +52,6 @@ CREATE VIEW defaulted AS SELECT id, attribute_id, coalesce(content::int, 7) AS a
 SELECT a.attribute_id, count(amount), sum(amount) FROM attributes a LEFT JOIN defaulted d ON d.attribute_id = a.attribute_id AND id % 2 = 0 GROUP BY 1;
 SELECT a.attribute_id, amount FROM attributes a LEFT JOIN defaulted d ON d.id = a.attribute_id AND id % 2 = 0;
 SELECT a.attribute_id, id, share FROM attributes a FULL JOIN (SELECT id, coalesce(8 / nullif(divisor, 0), 7) AS share FROM facts WHERE id < 9) s ON id = a.attribute_id;
+-- FILTER, and the conditions of a correlated subquery.
+SELECT sum(amount) FILTER (WHERE id % 2 = 0), count(*) FROM typed;
+SELECT count(*) FROM typed t WHERE id < 100 AND (SELECT count(*) FROM attributes a WHERE a.attribute_id + 0 = t.attribute_id AND is_number AND a.attribute_id + 0 < amount) > 0;

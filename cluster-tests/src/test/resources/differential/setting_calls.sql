@@ -49,3 +49,23 @@ SELECT current_setting('statement_timeout');
 SELECT set_config('statement_timeout', label, true) FROM numbers WHERE n = 5;
 SELECT current_setting('statement_timeout');
 SELECT set_config(NULL, 'value', false);
+-- Calls in different clauses and query levels run row by row.
+SELECT set_config('job.name', 'a', false) || (SELECT current_setting('job.name', true));
+SELECT set_config('job.name', n::text, false), (SELECT current_setting('job.name')), (SELECT current_setting('job.name') || n) FROM generate_series(1, 3) n;
+SELECT current_setting('job.name'), (SELECT set_config('job.name', 'late', false)), current_setting('job.name');
+SELECT n, current_setting('job.name') FROM generate_series(1, 6) n WHERE set_config('job.name', n::text, false)::int % 2 = 0;
+SELECT set_config('job.name', n::text, false) FROM generate_series(1, 20) n WHERE n > current_setting('job.name')::int + 2;
+SELECT n, current_setting('job.name') FROM (SELECT n, set_config('job.name', n::text, false) FROM generate_series(1, 3) n) s;
+SELECT n, s.* FROM generate_series(1, 3) n LEFT JOIN LATERAL (SELECT current_setting('job.name'), set_config('job.name', n || '.' || m, false) FROM generate_series(2, n) m) s ON true;
+SELECT current_setting('job.name') UNION ALL SELECT set_config('job.name', 'second', false) UNION ALL SELECT current_setting('job.name') || '!';
+SELECT set_config('job.name', n::text, false) IN (SELECT n::text FROM numbers WHERE n < 3), current_setting('job.name') = ANY (ARRAY['2', NULL]), nullif(set_config('job.name', (n + 1)::text, false), '3') FROM generate_series(1, 3) n;
+SELECT string_agg(current_setting('job.name') || set_config('job.name', n::text, false), ',') FROM generate_series(1, 4) n;
+WITH s AS (SELECT set_config('job.name', '3', false)), t AS (SELECT n FROM numbers) SELECT count(*), min(current_setting('job.name')) FROM s, t a JOIN t b USING (n);
+WITH t AS (SELECT n FROM generate_series(1, 3) n) SELECT set_config('job.name', n::text, false), (SELECT max(n) FROM t), ARRAY(SELECT current_setting('job.name') FROM t u WHERE u.n < t.n) FROM t;
+SELECT n FROM generate_series(1, set_config('job.name', '2', false)::int) n;
+SELECT (SELECT set_config('job.name', n::text, false) FROM generate_series(1, 2) n);
+-- An output that is no sort key is computed after the sort, also for the rows that OFFSET skips.
+SELECT set_config('job.name', n::text, false) FROM generate_series(1, 3) n ORDER BY n DESC;
+SELECT current_setting('job.name');
+SELECT set_config('job.name', current_setting('job.name') || n, false) FROM generate_series(1, 9) n ORDER BY n DESC LIMIT 2 OFFSET 3;
+SELECT current_setting('job.name');

@@ -103,3 +103,10 @@ SELECT var_pop(x::float8)::text FROM (VALUES (100000003), (100000004), (10000000
 SELECT covar_pop(x, y)::text, covar_samp(x, y)::text FROM (VALUES (10, NULL), (10, 11), (20, 22), (25, NULL), (30, 35)) v (x, y);
 -- The last digit of this covariance depends on the order of the additions.
 SELECT covar_pop(x, y)::text, covar_samp(x, y)::text FROM (VALUES (10, 10), (10, 11), (20, 22), (25, NULL), (30, 35), (2, 6)) v (x, y);
+-- An unused column of a nested lateral subquery reads an outer column through its left input.
+CREATE TABLE outer_rows (x int PRIMARY KEY, v int);
+INSERT INTO outer_rows VALUES (1, 0), (2, 0);
+SELECT (SELECT count(*) FROM (SELECT a.x AS y FROM outer_rows) b, LATERAL (SELECT y AS z) c) FROM outer_rows a;
+SELECT x, (SELECT sum(c.w) FROM (SELECT a.x + 1 AS y FROM outer_rows) b LEFT JOIN LATERAL (SELECT y + 1 AS z, x AS w FROM outer_rows) c ON true) FROM outer_rows a;
+UPDATE outer_rows a SET v = (SELECT count(*) FROM (SELECT a.x AS y FROM outer_rows) b LEFT JOIN LATERAL (SELECT y AS z) c ON true) WHERE x = 1 RETURNING v;
+SELECT (SELECT count(*) FROM (SELECT a.x AS y FROM outer_rows) b, LATERAL (SELECT (SELECT sum(y + x) FROM outer_rows) FROM (SELECT y) d) c) FROM outer_rows a;

@@ -25,6 +25,19 @@ class QuadraticPlanTest extends EngineTestBase {
     }
 
     @Test
+    void joinsTablesBeforeFallibleSubquery() {
+        local.execute("""
+                SET enable_local_executor = off;
+                CREATE TABLE refunds AS SELECT i AS customer, i % 2 AS region, i AS amount FROM generate_series(1, 200000) i;
+                CREATE TABLE customers AS SELECT i AS id, i AS address FROM generate_series(1, 200000) i;
+                CREATE TABLE addresses AS SELECT i AS id FROM generate_series(1, 200000) i""");
+        assertThat(local.queryValue("""
+                WITH totals AS (SELECT customer, region, sum(amount) AS total FROM refunds GROUP BY 1, 2)
+                SELECT count(*) FROM totals t, addresses a, customers c
+                WHERE total > (SELECT avg(total) * 1.2 FROM totals WHERE region = t.region) AND a.id = c.address AND t.customer = c.id""")).isEqualTo("80000");
+    }
+
+    @Test
     void nestsCorrelatedSubqueries() {
         local.execute("""
                 SET enable_local_executor = off;

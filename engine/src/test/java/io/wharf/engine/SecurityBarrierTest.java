@@ -55,6 +55,8 @@ class SecurityBarrierTest extends EngineTestBase {
             "due > timestamp '2020-01-01 12:00'",
             "due <> created",
             "created < now()",
+            "created - interval '1 day' <> '2020-01-01'",
+            "(CASE WHEN contract = 'secret' THEN date '300000-01-01' END)::timestamp IS NULL",
             "date_trunc('year', created) < '2020-01-01'");
 
     private static final List<String> HIDDEN_ROW_STATEMENTS = List.of(
@@ -112,7 +114,9 @@ class SecurityBarrierTest extends EngineTestBase {
                 "SELECT * FROM contracts WHERE initcap(team) = 'Open'",
                 "SELECT * FROM contracts JOIN teams ON name = team AND (is_public OR id < 0)",
                 "SELECT * FROM contracts WHERE NOT EXISTS (SELECT FROM teams WHERE name = team AND NOT is_public)",
-                "SELECT id, contract, due, created FROM contracts GROUP BY 1, 2, 3, 4 HAVING max(team) = 'open'"
+                "SELECT id, contract, due, created FROM contracts GROUP BY 1, 2, 3, 4 HAVING max(team) = 'open'",
+                "SELECT id + 0 AS id, contract, due, created FROM contracts WHERE initcap(team) = 'Open'",
+                "SELECT max(id + 0) AS id, contract, due, created FROM contracts GROUP BY 2, 3, 4 HAVING max(team) = 'open'"
             })
     void raisesErrorsIndependentlyOfHiddenRows(String definition) {
         local.execute("""

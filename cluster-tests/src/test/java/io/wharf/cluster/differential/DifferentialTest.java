@@ -39,6 +39,7 @@ class DifferentialTest {
                     + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
     private static final int LARGE_TABLE_STATEMENT_COUNT = 60;
+    private static final int NESTED_STATEMENT_COUNT = 100;
 
     private static TestCluster cluster;
     private static PostgresServer postgres;
@@ -93,12 +94,24 @@ class DifferentialTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void generatedComputedColumnsMatchPostgres(long seed) throws Exception {
+        compareVariants(StatementGenerator.generateScript("facts", "computed_columns", seed, NESTED_STATEMENT_COUNT));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void generatedNestedQueriesMatchPostgres(long seed) throws Exception {
+        compareVariants(StatementGenerator.generateScript("orders", "nested_queries", seed, NESTED_STATEMENT_COUNT));
+    }
+
     /** Filters that an optimizer pushes into a scan act only on files, and some only on those with several row groups. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void generatedStatementsOnLargeTablesMatchPostgres(long seed) throws Exception {
-        List<String> lines = new ArrayList<>(Script.readLines("fixtures/large_tables"));
-        lines.addAll(StatementGenerator.generateStatements("large_tables", seed, LARGE_TABLE_STATEMENT_COUNT));
+        List<String> lines =
+                StatementGenerator.generateScript("large_tables", "large_tables", seed, LARGE_TABLE_STATEMENT_COUNT);
         compareVariants(lines, Variant::usesFiles);
     }
 

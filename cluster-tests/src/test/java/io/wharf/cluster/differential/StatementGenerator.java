@@ -50,9 +50,15 @@ final class StatementGenerator {
 
     /** Returns a script of {@code statements.grammar}, over the tables of {@code fixtures/orders}. */
     static List<String> generateScript(long seed, int statementCount) throws IOException {
-        List<String> lines = new ArrayList<>(Script.readLines("fixtures/orders"));
-        lines.addAll(generateStatements("statements", seed, statementCount));
+        List<String> lines = generateScript("orders", "statements", seed, statementCount);
         lines.add("SELECT * FROM orders;");
+        return lines;
+    }
+
+    static List<String> generateScript(String fixtureName, String grammarName, long seed, int statementCount)
+            throws IOException {
+        List<String> lines = new ArrayList<>(Script.readLines("fixtures/" + fixtureName));
+        lines.addAll(generateStatements(grammarName, seed, statementCount));
         return lines;
     }
 

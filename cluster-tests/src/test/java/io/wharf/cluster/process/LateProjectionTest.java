@@ -3,7 +3,6 @@ package io.wharf.cluster.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,13 +58,11 @@ class LateProjectionTest {
                 "SELECT ratio, %s FROM ratios WHERE parity IN (SELECT parity FROM odd) LIMIT 3000000",
                 "SELECT ratio, %s FROM (SELECT * FROM ratios UNION ALL SELECT 0, 0, 0) u JOIN odd USING (parity)"
             })
-    @KnownIssue(failurePattern = "division by zero")
     void ignoresErrorOfRemovedRowAfterOtherRows(String query) throws SQLException {
         assertThat(countCopiedRows(query.formatted(WIDE_COLUMNS))).isEqualTo(ODD_ROW_COUNT);
     }
 
     @Test
-    @KnownIssue(failurePattern = "division by zero")
     void ignoresErrorOfRemovedRowInAggregateAfterOtherRows() throws SQLException {
         assertThat(countCopiedRows("""
                 SELECT parity, %s FROM ratios WHERE parity = 1
@@ -93,7 +90,6 @@ class LateProjectionTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "invalid input syntax")
     void ignoresErrorOfRemovedRowInUnionOfManyBranches() throws SQLException {
         assertThat(countCopiedRows("SELECT * FROM history JOIN odd ON parity = id % 2"))
                 .isEqualTo(BRANCH_COUNT);

@@ -34,7 +34,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "but was: null")
     void subqueryReadsSettingThatOuterQueryChanges() throws SQLException {
         assertThat(queryValue(
                         "SELECT set_config('job.name', 'a', false) || (SELECT current_setting('job.name', true))"))
@@ -42,7 +41,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "but was: \"3\"")
     void changesSettingAfterSort() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {
@@ -56,7 +54,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "integer out of range")
     void inequalityGuardsKeyOfExists() throws SQLException {
         assertThat(queryValue("""
                 SELECT count(*) FROM (VALUES (1), (2147483647)) a(x) WHERE EXISTS (SELECT FROM generate_series(4, 5) y WHERE x < y AND x * 2 < y)""")).isEqualTo("1");
@@ -71,7 +68,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "statement timeout")
     void joinsOnNestedAlternativeKeys() throws SQLException {
         assertThat(queryValue("""
                 SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 2 - 1 OR a = b - 1""", Duration.ofSeconds(10))).isEqualTo("1999998");

@@ -9,6 +9,7 @@ import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,13 +28,13 @@ final class AggregateSplitter {
     private final List<Plan.AggregateCall> partialCalls = new ArrayList<>();
     private final List<Plan.AggregateCall> finalCalls = new ArrayList<>();
     private final List<Plan.Assignment> results = new ArrayList<>();
-    private int nextSymbolId;
+    private final SymbolAllocator symbols;
 
     /** Every call of {@code aggregate} must be {@linkplain #isSplittable splittable}. */
-    AggregateSplitter(Plan.Aggregate aggregate, int firstUnusedSymbolId) {
+    AggregateSplitter(Plan.Aggregate aggregate, SymbolAllocator symbols) {
         this.aggregate = aggregate;
         this.partialKeys = new LinkedHashSet<>(aggregate.keys());
-        this.nextSymbolId = firstUnusedSymbolId;
+        this.symbols = symbols;
         aggregate.keys().forEach(key -> results.add(new Plan.Assignment(key, new Expression.Column(key))));
         aggregate.calls().forEach(call -> results.add(new Plan.Assignment(call.symbol(), splitCall(call))));
     }
@@ -119,7 +120,7 @@ final class AggregateSplitter {
         AggregateFunction function = FunctionCatalog.resolveAggregate(
                 name, arguments.stream().map(Symbol::type).toList());
         return new Plan.AggregateCall(
-                new Symbol(nextSymbolId++, function.resultType()), function, arguments, false, filter, List.of());
+                symbols.createSymbol(function.resultType()), function, arguments, false, filter, List.of());
     }
 
     private static Expression castValue(Expression value, SqlType type) {

@@ -61,7 +61,7 @@ final class PlanFragments {
     /** Returns whether the result of {@code node} for a union of {@code input} rows is the union of its results. */
     static boolean isDistributive(Plan node, Plan input) {
         return switch (node) {
-            case Plan.Filter _, Plan.Project _ -> true;
+            case Plan.Filter _, Plan.Project _, Plan.SecurityBarrier _ -> true;
             case Plan.Join join ->
                 join.kind() == Plan.JoinKind.INNER
                         || join.kind() == (join.left().equals(input) ? Plan.JoinKind.LEFT : Plan.JoinKind.RIGHT);
@@ -106,7 +106,9 @@ final class PlanFragments {
     static List<Plan> listRowwiseNodes(Plan plan) {
         return Stream.iterate(
                         plan,
-                        node -> node instanceof Plan.Project || node instanceof Plan.Filter,
+                        node -> node instanceof Plan.Project
+                                || node instanceof Plan.Filter
+                                || node instanceof Plan.SecurityBarrier,
                         node -> Plans.getInputs(node).getFirst())
                 .toList();
     }
@@ -121,13 +123,5 @@ final class PlanFragments {
 
     static boolean isRepeatableTree(Plan plan) {
         return listNodes(plan).stream().allMatch(PlanFragments::isRepeatable);
-    }
-
-    static int findMaxSymbolId(Plan plan) {
-        return listNodes(plan).stream()
-                .flatMap(node -> node.outputs().stream())
-                .mapToInt(Symbol::id)
-                .max()
-                .orElse(0);
     }
 }

@@ -5,9 +5,11 @@ import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -238,11 +240,12 @@ final class RangeJoin {
 
     private Plan.Assignment createKeyAssignment(Side side) {
         Expression key = side.input.key();
-        return new Plan.Assignment(
-                key instanceof Expression.Column(Symbol symbol)
-                        ? symbol
-                        : new Symbol(PlanFragments.findMaxSymbolId(plan) + (isLeft(side) ? 1 : 2), key.type()),
-                key);
+        if (key instanceof Expression.Column(Symbol symbol)) {
+            return new Plan.Assignment(symbol, key);
+        }
+        SymbolAllocator symbols = SymbolAllocator.startAfter(plan);
+        Symbol leftSymbol = symbols.createSymbol(key.type());
+        return new Plan.Assignment(isLeft(side) ? leftSymbol : symbols.createSymbol(key.type()), key);
     }
 
     private boolean isLeft(Side side) {
@@ -280,7 +283,7 @@ final class RangeJoin {
     /** Copies the conditions that cannot fail to {@code input}, so that they prune its files and reduce what is sorted. */
     private static Plan pushConjuncts(Plan input, List<Expression> conjuncts) {
         List<Expression> own = conjuncts.stream()
-                .filter(conjunct -> readsOnly(conjunct, input) && !Expressions.mayRejectInput(conjunct))
+                .filter(conjunct -> readsOnly(conjunct, input) && !Fallibility.mayRejectInput(conjunct))
                 .toList();
         return own.isEmpty() ? input : new Plan.Filter(input, Expressions.combineConjuncts(own));
     }

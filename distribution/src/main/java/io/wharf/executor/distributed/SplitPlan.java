@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ record SplitPlan(Plan partialPlan, Plan finalPlan, String description) {
         if (parent instanceof Plan.Aggregate aggregate
                 && aggregate.calls().stream().allMatch(AggregateSplitter::isSplittable)) {
 
-            AggregateSplitter splitter = new AggregateSplitter(aggregate, PlanFragments.findMaxSymbolId(plan) + 1);
+            AggregateSplitter splitter = new AggregateSplitter(aggregate, SymbolAllocator.startAfter(plan));
             Plan partial = splitter.createPartialPlan();
             return Optional.of(new SplitPlan(
                     partial,

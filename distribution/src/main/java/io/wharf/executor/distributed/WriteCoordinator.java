@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.table.Segment;
 import io.wharf.table.write.PartAssembler;
 import io.wharf.table.write.Workspace;
@@ -161,11 +162,11 @@ final class WriteCoordinator implements RangeJoin.Sorter {
 
     /** Returns the changes that insert {@code rows} in the order of {@code key}. */
     private static Plan insertSortedRows(Plan rows, Symbol key) {
-        int symbolId = PlanFragments.findMaxSymbolId(rows);
+        SymbolAllocator symbols = SymbolAllocator.startAfter(rows);
         List<Plan.Assignment> assignments = new ArrayList<>(List.of(
                 new Plan.Assignment(
-                        new Symbol(symbolId + 1, SqlType.BIGINT), new Expression.Constant(SqlType.BIGINT, null)),
-                new Plan.Assignment(new Symbol(symbolId + 2, SqlType.BOOLEAN), Expressions.TRUE)));
+                        symbols.createSymbol(SqlType.BIGINT), new Expression.Constant(SqlType.BIGINT, null)),
+                new Plan.Assignment(symbols.createSymbol(SqlType.BOOLEAN), Expressions.TRUE)));
         rows.outputs().forEach(symbol -> assignments.add(new Plan.Assignment(symbol, new Expression.Column(symbol))));
         return new Plan.Project(new Plan.Sort(rows, List.of(new SortKey(key, false, true))), assignments);
     }

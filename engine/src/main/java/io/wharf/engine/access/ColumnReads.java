@@ -60,6 +60,7 @@ final class ColumnReads {
             case Plan.Project _,
                     Plan.Aggregate _,
                     Plan.Filter _,
+                    Plan.SecurityBarrier _,
                     Plan.Join _,
                     Plan.Sort _,
                     Plan.Limit _,

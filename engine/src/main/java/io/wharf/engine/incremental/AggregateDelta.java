@@ -20,7 +20,7 @@ final class AggregateDelta {
     /** Returns the scan below {@code aggregate} if {@link #applyDelta} supports its calls and its input works row by row. */
     static Plan.@Nullable TableScan findScan(Plan.Aggregate aggregate) {
         Plan node = aggregate.input();
-        while ((node instanceof Plan.Filter || node instanceof Plan.Project)
+        while ((node instanceof Plan.Filter || node instanceof Plan.Project || node instanceof Plan.SecurityBarrier)
                 && KeyPath.listSubqueries(node).isEmpty()) {
             node = Plans.getInputs(node).getFirst();
         }

@@ -56,6 +56,7 @@ public final class PlanText {
             case Plan.Values values -> "Values: " + values.rows().size() + " rows";
             case Plan.TableFunction function -> "Function " + function.name();
             case Plan.Filter filter -> "Filter: " + names.formatExpression(filter.condition());
+            case Plan.SecurityBarrier _ -> "Security barrier";
             case Plan.Project _ -> "Project: " + names.formatSymbols(node.outputs());
             case Plan.Join join ->
                 "Join " + join.kind() + (join.lateral() ? " LATERAL: " : ": ")

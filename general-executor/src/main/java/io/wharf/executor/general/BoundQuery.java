@@ -11,11 +11,11 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.printer.JavaCall;
 import io.wharf.executor.printer.PlanPrinter;
 import io.wharf.executor.printer.PrintTarget;
+import io.wharf.optimizer.placement.ExpressionPlacement;
 import io.wharf.optimizer.pruning.ConstantFolder;
 import io.wharf.optimizer.pruning.FilePruner;
 import io.wharf.optimizer.pruning.ScanConditions;
 import io.wharf.optimizer.rewrite.DecimalNarrowing;
-import io.wharf.optimizer.rewrite.EvaluationBarriers;
 import io.wharf.optimizer.rewrite.IntegerSeries;
 import io.wharf.optimizer.rewrite.SumRewriter;
 import io.wharf.optimizer.rewrite.TupleList;
@@ -24,6 +24,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
@@ -60,13 +61,13 @@ final class BoundQuery {
     private double rowCount;
     private boolean callsSleep;
     private boolean readsJson;
-    private boolean guardsRangeKeys;
 
     BoundQuery(Plan preparedPlan, ExecutionContext context) {
         session = context.session();
         cancellation = context.cancellation();
         snapshot = context.snapshot();
-        plan = TupleList.convertToJoins(new ConstantFolder(context).foldPlan(preparedPlan));
+        plan = TupleList.convertToJoins(
+                ExpressionPlacement.placeForEagerExecution(new ConstantFolder(context).foldPlan(preparedPlan)));
         usedSymbols.addAll(plan.outputs());
         ScanConditions conditions = new ScanConditions(plan);
         Plans.forEachNode(plan, node -> {
@@ -102,12 +103,6 @@ final class BoundQuery {
     /** Returns the rows that the leaves of the plan produce, as far as they are known, weighted by their cost. */
     long estimateScanCost() {
         return (long) (rowCount * (readsJson ? JSON_ROW_COST : 1));
-    }
-
-    /** Makes {@link #printSql} guard the keys of range joins against overflows. Returns whether that changes the plan. */
-    boolean guardRangeKeys() {
-        guardsRangeKeys = true;
-        return !EvaluationBarriers.insertBarriers(plan, true).equals(EvaluationBarriers.insertBarriers(plan, false));
     }
 
     /** Returns whether the query calls {@code pg_sleep}, which a restart would repeat. */
@@ -182,14 +177,11 @@ final class BoundQuery {
             }
         };
         return PlanPrinter.printPlan(
-                rowCount < MIN_REWRITTEN_ROW_COUNT ? plan : rewriteNumerics(),
-                target,
-                session.getTimeZone(),
-                guardsRangeKeys);
+                rowCount < MIN_REWRITTEN_ROW_COUNT ? plan : rewriteNumerics(), target, session.getTimeZone());
     }
 
     private Plan rewriteNumerics() {
-        SumRewriter sums = new SumRewriter();
+        SumRewriter sums = new SumRewriter(SymbolAllocator.startAfter(plan));
         return sums.removeWidening(DecimalNarrowing.narrowPlan(sums.splitScales(plan), this::computeScanBound));
     }
 

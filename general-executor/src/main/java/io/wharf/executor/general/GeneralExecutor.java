@@ -171,21 +171,7 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
         return query.estimateScanCost() <= settings.maxLightRowCount() && !query.callsSleep();
     }
 
-    /** A query runs once more if, before its first rows, it finds an overflow that may be in a join key. */
     private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
-        try {
-            return startAttempt(query, prefix, types, cancellation);
-        } catch (WharfException failure) {
-            boolean needsGuards =
-                    failure.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE && query.guardRangeKeys();
-            if (!needsGuards) {
-                throw failure;
-            }
-            return startAttempt(query, prefix, types, cancellation);
-        }
-    }
-
-    private RowStream startAttempt(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
         Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources);
         ResultStream result =
                 isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;

@@ -8,6 +8,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,26 +23,29 @@ import java.util.Set;
  * and would use the result for {@code '1 month'} for the equal {@code '30 days'} too, and that for 0 for -0.
  */
 final class CorrelatedValues {
-    /** Above the ids of the binder and of {@link SubqueryLowering}, and below those of {@code SumRewriter}. */
-    private static final int TEXT_SYMBOL_BASE = 1 << 29;
 
-    private CorrelatedValues() {}
+    private final SymbolAllocator allocator;
+    private final Map<Symbol, Symbol> textSymbols = new HashMap<>();
+
+    private CorrelatedValues(Plan root) {
+        allocator = SymbolAllocator.startAfter(root);
+    }
 
     static boolean holdsIntervals(SqlType type) {
         return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.INTERVAL;
     }
 
     static Plan rewritePlan(Plan plan) {
-        return Plans.rewrite(plan, CorrelatedValues::rewriteNode);
+        return Plans.rewrite(plan, new CorrelatedValues(plan)::rewriteNode);
     }
 
-    private static Plan rewriteNode(Plan node) {
+    private Plan rewriteNode(Plan node) {
         Map<Symbol, Expression> replacements = new HashMap<>();
         for (Symbol symbol : findCorrelatedValues(node)) {
             replacements.put(
                     symbol,
                     new Expression.Cast(
-                            symbol.type(), new Expression.Column(createTextSymbol(symbol)), CastContext.EXPLICIT));
+                            symbol.type(), new Expression.Column(getTextSymbol(symbol)), CastContext.EXPLICIT));
         }
         if (replacements.isEmpty()) {
             return node;
@@ -115,17 +119,17 @@ final class CorrelatedValues {
                 .anyMatch(operand -> exposesSign(operand, symbol, comparesOperands));
     }
 
-    private static Plan addTexts(Plan input, Set<Symbol> symbols) {
+    private Plan addTexts(Plan input, Set<Symbol> symbols) {
         List<Plan.Assignment> texts = input.outputs().stream()
                 .filter(symbols::contains)
                 .map(symbol -> new Plan.Assignment(
-                        createTextSymbol(symbol),
+                        getTextSymbol(symbol),
                         new Expression.Cast(SqlType.TEXT, new Expression.Column(symbol), CastContext.EXPLICIT)))
                 .toList();
         return Plans.appendOutputs(input, texts);
     }
 
-    private static Symbol createTextSymbol(Symbol interval) {
-        return new Symbol(TEXT_SYMBOL_BASE + interval.id(), SqlType.TEXT);
+    private Symbol getTextSymbol(Symbol value) {
+        return textSymbols.computeIfAbsent(value, _ -> allocator.createSymbol(SqlType.TEXT));
     }
 }

@@ -1,11 +1,11 @@
 package io.wharf.executor.printer;
 
 import io.wharf.data.SqlType;
-import io.wharf.optimizer.rewrite.Fallibility;
-import io.wharf.optimizer.rewrite.WideKeys;
+import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -38,11 +38,13 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
     /** The result may have additional outputs, and another order of them. */
     private Plan lowerTree(Plan plan) {
         boolean readsByPosition = plan instanceof Plan.SetOperation || plan instanceof Plan.With;
-        // The conditions of a filter and of its inner join are considered together.
-        UnaryOperator<Plan> lowerInput =
-                plan instanceof Plan.Filter(Plan.Join join, var _) && join.kind() == Plan.JoinKind.INNER
-                        ? input -> Plans.mapInputs(input, this::lowerTree)
-                        : this::lowerTree;
+        // The conditions of a filter and of its inner join are considered together. A lowered outer join could not use
+        // a key of the filter.
+        UnaryOperator<Plan> lowerInput = plan instanceof Plan.Filter(Plan.Join join, Expression condition)
+                        && (join.kind() == Plan.JoinKind.INNER
+                                || listAlternatives(condition, join).size() == 1)
+                ? input -> Plans.mapInputs(input, this::lowerTree)
+                : this::lowerTree;
         return lowerNode(Plans.mapExpressions(
                 Plans.mapInputs(plan, readsByPosition ? this::lowerQuery : lowerInput), this::lowerSubqueries));
     }
@@ -128,22 +130,46 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
         return alternatives.size() < 2
                         || alternatives.size() > MAX_ALTERNATIVE_COUNT
                         || alternatives.stream()
-                                .anyMatch(keys -> Fallibility.canFail(testEqual(keys.leftKey(), keys.rightKey())))
+                                .flatMap(keys -> Stream.of(keys.leftKey(), keys.rightKey()))
+                                .anyMatch(key -> Fallibility.canFail(key) && !ErrorCapture.isPrintable(key))
                         || hasRangeKeys(join, condition)
                         || join.lateral()
                         || join.ordered()
                         || !Expressions.isRepeatable(join.condition())
                         || Plans.getInputs(join).stream().anyMatch(DisjunctiveJoins::hasCrossProduct)
                 ? List.of()
-                : alternatives;
+                : captureErrors(alternatives);
+    }
+
+    /** Returns keys that cannot fail. A row whose key fails is paired with all rows, so that the condition decides whether that is an error. */
+    private static List<Alternative> captureErrors(List<Alternative> alternatives) {
+        List<Alternative> captured = new ArrayList<>();
+        List<Expression> leftFailures = new ArrayList<>();
+        List<Expression> rightFailures = new ArrayList<>();
+        alternatives.forEach(keys -> captured.add(new Alternative(
+                captureError(keys.leftKey(), leftFailures), captureError(keys.rightKey(), rightFailures))));
+        if (!leftFailures.isEmpty()) {
+            captured.add(new Alternative(new Expression.Or(leftFailures), Expressions.TRUE));
+        }
+        if (!rightFailures.isEmpty()) {
+            captured.add(new Alternative(Expressions.TRUE, new Expression.Or(rightFailures)));
+        }
+        return captured;
+    }
+
+    private static Expression captureError(Expression key, List<Expression> failureTests) {
+        if (!Fallibility.canFail(key)) {
+            return key;
+        } else if (key instanceof Expression.Cast && !Fallibility.isFallibleNode(key)) {
+            return Expressions.mapOperands(key, operand -> captureError(operand, failureTests));
+        }
+        failureTests.add(ErrorCapture.testFailure(key));
+        return ErrorCapture.replaceErrorWithNull(key);
     }
 
     /** Returns key pairs of which one is equal wherever {@code condition} is TRUE, or none. */
     private static List<Alternative> listAlternatives(Expression condition, Plan.Join join) {
-        // A lowered outer join cannot use the keys of WHERE, so computed keys stay fallible there.
-        return switch (join.kind() == Plan.JoinKind.INNER && condition instanceof Expression.Comparison comparison
-                ? WideKeys.widenComparison(comparison)
-                : condition) {
+        return switch (condition) {
             case Expression.Comparison(ComparisonOperator operator, Expression left, Expression right)
             when operator == ComparisonOperator.EQUAL ->
                 Stream.of(new Alternative(left, right), new Alternative(right, left))
@@ -197,8 +223,8 @@ record DisjunctiveJoins(Function<SqlType, Symbol> createSymbol) {
     /** Keeps a cast to an unconstrained numeric outermost, where a comparison omits it. */
     private static Expression selectKey(Expression key, Expression isSelected) {
         return key instanceof Expression.Cast
-                ? Expressions.mapOperands(key, operand -> GuardedSubquery.guardValue(operand, isSelected))
-                : GuardedSubquery.guardValue(key, isSelected);
+                ? Expressions.mapOperands(key, operand -> Expressions.guardValue(operand, isSelected))
+                : Expressions.guardValue(key, isSelected);
     }
 
     private static Plan repeatRows(Plan input, Symbol index, int count) {

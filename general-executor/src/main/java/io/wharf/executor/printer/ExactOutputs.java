@@ -12,6 +12,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +32,10 @@ public final class ExactOutputs {
         Plan original = WideAverages.rewritePlan(query);
         resultTypes = original.getOutputTypes();
         Plan rewritten = original;
+        SymbolAllocator symbols = SymbolAllocator.startAfter(original);
         List<Plan.Assignment> assignments = new ArrayList<>();
         for (Symbol output : original.outputs()) {
-            Symbol text = new Symbol(Integer.MAX_VALUE - assignments.size(), SqlType.TEXT);
+            Symbol text = symbols.createSymbol(SqlType.TEXT);
             Plan extended = NumericTypes.isUnconstrained(output.type()) ? addTextOutput(rewritten, output, text) : null;
             rewritten = Objects.requireNonNullElse(extended, rewritten);
             Symbol selected = extended == null ? output : text;

@@ -1,10 +1,11 @@
 package io.wharf.executor.printer;
 
-import io.wharf.optimizer.rewrite.Fallibility;
+import io.wharf.optimizer.rewrite.ExposedSymbols;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,7 +75,7 @@ final class ExistsLowering {
             if (conjunct instanceof Expression.Or(List<Expression> operands)
                     && operands.size() <= DisjunctiveJoins.MAX_ALTERNATIVE_COUNT
                     && operands.stream().allMatch(this::hasKey)
-                    && !Fallibility.canFail(conjunct)) {
+                    && input.outputs().containsAll(ExposedSymbols.findDirectlyExposedSymbols(conjunct))) {
                 return Optional.of(new Expression.Or(operands.stream()
                         .map(operand -> conjuncts.stream()
                                 .map(other -> other.equals(conjunct) ? operand : other)
@@ -106,7 +107,7 @@ final class ExistsLowering {
                 ? comparison
                 : new Expression.Comparison(
                         comparison.operator().reverseOperands(), comparison.right(), comparison.left());
-        return isInner(oriented.left()) && isOuter(oriented.right()) && !Expressions.mayRejectInput(oriented.left())
+        return isInner(oriented.left()) && isOuter(oriented.right()) && !Fallibility.mayRejectInput(oriented.left())
                 ? oriented
                 : null;
     }

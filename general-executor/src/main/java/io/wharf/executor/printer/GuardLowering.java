@@ -3,12 +3,12 @@ package io.wharf.executor.printer;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.wharf.data.SqlType;
-import io.wharf.optimizer.rewrite.Fallibility;
 import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SubqueryMatcher;
@@ -135,7 +135,7 @@ final class GuardLowering {
         SharedValue shared;
         if (earlier == null || !SubqueryMatcher.areEquivalent(earlier.subquery(), subquery)) {
             shared = new SharedValue(
-                    subquery, guard, addColumn(GuardedSubquery.guardValue(lowerOperation(subquery, guard), guard)));
+                    subquery, guard, addColumn(Expressions.guardValue(lowerOperation(subquery, guard), guard)));
         } else if (listExits(guard).containsAll(listExits(earlier.guard()))) {
             shared = earlier;
         } else {
@@ -189,7 +189,7 @@ final class GuardLowering {
             case Expression.Or(List<Expression> operands) ->
                 new Expression.Or(lowerOperands(operands, guard, value -> testDistinct(value, Expressions.TRUE)));
             case Expression.Let(Expression value, Expression body) ->
-                lowerExpression(replaceLetValue(body, computeOperand(value, guard)), guard);
+                lowerExpression(Expressions.replaceLetValue(body, computeOperand(value, guard)), guard);
             default -> lowerOperation(expression, guard);
         };
     }
@@ -297,7 +297,7 @@ final class GuardLowering {
     /** Returns a repeatable expression that has the value of {@code operand} wherever {@code guard} is TRUE. */
     private Expression computeOperand(Expression operand, Expression guard) {
         Expression lowered = lowerExpression(operand, guard);
-        return Expressions.isRepeatable(lowered) ? lowered : addColumn(GuardedSubquery.guardValue(lowered, guard));
+        return Expressions.isRepeatable(lowered) ? lowered : addColumn(Expressions.guardValue(lowered, guard));
     }
 
     private Expression addColumn(Expression value) {
@@ -327,13 +327,5 @@ final class GuardLowering {
 
     private static Expression testDistinct(Expression value, Expression constant) {
         return new Expression.Comparison(ComparisonOperator.DISTINCT, value, constant);
-    }
-
-    private static Expression replaceLetValue(Expression body, Expression value) {
-        return switch (body) {
-            case Expression.LetValue _ -> value;
-            case Expression.Let inner -> new Expression.Let(replaceLetValue(inner.value(), value), inner.body());
-            default -> Expressions.mapOperands(body, operand -> replaceLetValue(operand, value));
-        };
     }
 }

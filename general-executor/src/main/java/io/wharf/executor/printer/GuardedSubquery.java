@@ -1,8 +1,8 @@
 package io.wharf.executor.printer;
 
-import io.wharf.optimizer.rewrite.Fallibility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -37,27 +37,17 @@ final class GuardedSubquery {
                         && aggregate.groupingSets().size() <= 1);
         return isSimple
                 && Plans.getExpressions(query).stream().allMatch(Expressions::isRepeatable)
-                && (Plans.getExpressions(query).stream().anyMatch(Expressions::mayRejectInput)
+                && (Plans.getExpressions(query).stream().anyMatch(Fallibility::mayRejectInput)
                         || mayRejectOwnRows(Plans.getInputs(query).getFirst()));
     }
 
-    /** Returns {@code value} where {@code guard} is TRUE, and NULL elsewhere. */
-    static Expression guardValue(Expression value, Expression guard) {
-        return guard.equals(Expressions.TRUE)
-                ? value
-                : new Expression.Case(
-                        value.type(),
-                        List.of(new Expression.When(guard, value)),
-                        new Expression.Constant(value.type(), null));
-    }
-
-    /** Applies {@link #guardValue} to each outermost fallible part of {@code expression} that {@code needsGuard} accepts. */
+    /** Applies {@link Expressions#guardValue} to each outermost fallible part of {@code expression} that {@code needsGuard} accepts. */
     static Expression guardFallibleParts(Expression expression, Expression guard, Predicate<Expression> needsGuard) {
         // A comparison omits a cast to an unconstrained numeric, but only if that is its direct operand.
         boolean isWidening = expression instanceof Expression.Cast
                 && !ComparisonPrinter.narrowNumeric(expression).equals(expression);
         return Fallibility.isFallibleNode(expression) && !isWidening && needsGuard.test(expression)
-                ? guardValue(expression, guard)
+                ? Expressions.guardValue(expression, guard)
                 : Expressions.mapOperands(expression, operand -> guardFallibleParts(operand, guard, needsGuard));
     }
 
@@ -94,7 +84,7 @@ final class GuardedSubquery {
         Plan guarded = Plans.mapExpressions(
                 Plans.mapInputs(node, this::guardNode),
                 expression -> checksArguments && isDependent.test(expression)
-                        ? guardValue(expression, guard)
+                        ? Expressions.guardValue(expression, guard)
                         : guardFallibleParts(expression, guard, isDependent));
         if (Collections.disjoint(Plans.getReferencedSymbols(node), outerSymbols)) {
             return guarded;

@@ -1,8 +1,8 @@
 package io.wharf.executor.printer;
 
-import io.wharf.optimizer.rewrite.Fallibility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.function.Predicate;

@@ -5,7 +5,6 @@ import com.google.common.collect.Multiset;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.printer.SelectBlock.Clause;
-import io.wharf.optimizer.rewrite.EvaluationBarriers;
 import io.wharf.optimizer.rewrite.IntegerSeries;
 import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.function.Volatility;
@@ -15,6 +14,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,14 +47,13 @@ public final class PlanPrinter {
         this.expressions = new ExpressionPrinter(
                 this, target, timeZone, new SymbolOrigins(root), InListPlacement.allowsCallsInOutputs(root));
         this.aggregates = new AggregatePrinter(expressions);
-        this.seriesBlocks = new SeriesBlocks(expressions);
+        this.seriesBlocks = new SeriesBlocks(expressions, SymbolAllocator.startAfter(root));
     }
 
-    /** Returns a query whose first columns are the outputs of {@code original}. {@code guardsRangeKeys} is for {@link EvaluationBarriers}. */
-    public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone, boolean guardsRangeKeys) {
-        Plan plan = EvaluationBarriers.insertBarriers(
-                OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))),
-                guardsRangeKeys);
+    /** Returns a query whose first columns are the outputs of {@code original}.  */
+    public static String printPlan(Plan original, PrintTarget target, ZoneId timeZone) {
+        Plan plan = BarrierLowering.insertBarriers(
+                OuterReferences.rewritePlan(CorrelatedValues.rewritePlan(SubqueryLowering.rewritePlan(original))));
         PlanPrinter printer = new PlanPrinter(target, timeZone, plan);
         Plans.forEachNode(plan, node -> {
             printer.usedSymbols.addAll(Plans.getReferencedSymbols(node));
@@ -102,6 +101,7 @@ public final class PlanPrinter {
             case Plan.Filter filter ->
                 printBlock(filter.input())
                         .addClause(Clause.WHERE, expressions.printCondition(filter.condition(), filter.input()));
+            case Plan.SecurityBarrier _ -> throw new IllegalArgumentException("a security barrier was not placed");
             case Plan.Project project -> printProject(project);
             case Plan.Join join -> printJoin(join);
             case Plan.Aggregate aggregate -> aggregates.printAggregate(aggregate, printBlock(aggregate.input()));

@@ -2,13 +2,13 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
-import io.wharf.optimizer.rewrite.Fallibility;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;

@@ -7,19 +7,19 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 
 /** Prints a series of numerics or timestamps as the first value of each block, and then each block, so that it is streamed. */
 final class SeriesBlocks {
-    /** Between the ids of {@link SubqueryLowering} and those of {@code EvaluationBarriers}. */
-    private static final int FIRST_SYMBOL_ID = 5 << 26;
 
     private final ExpressionPrinter expressions;
-    private int nextSymbolId = FIRST_SYMBOL_ID;
+    private final SymbolAllocator symbols;
 
-    SeriesBlocks(ExpressionPrinter expressions) {
+    SeriesBlocks(ExpressionPrinter expressions, SymbolAllocator symbols) {
+        this.symbols = symbols;
         this.expressions = expressions;
     }
 
@@ -40,20 +40,20 @@ final class SeriesBlocks {
             if (argument instanceof Expression.Constant) {
                 arguments.add(argument);
             } else {
-                Symbol symbol = createSymbol(argument.type());
+                Symbol symbol = symbols.createSymbol(argument.type());
                 items.add(expressions.printExpression(argument) + " AS " + ExpressionPrinter.printSymbol(symbol));
                 arguments.add(new Expression.Column(symbol));
             }
         }
         List<Symbol> starts =
-                series.getOutputTypes().stream().map(this::createSymbol).toList();
+                series.getOutputTypes().stream().map(symbols::createSymbol).toList();
         SelectBlock blocks = expandRows.apply(
                 items.size() == 1 ? input : input.addClause(Clause.SELECT, String.join(", ", items)),
                 new Plan.TableFunction(
                         "wharf_series_block_starts", List.copyOf(arguments), series.withOrdinality(), starts));
         arguments.set(0, new Expression.Column(starts.getFirst()));
         List<Symbol> values = series.withOrdinality()
-                ? List.of(series.outputs().getFirst(), createSymbol(SqlType.BIGINT))
+                ? List.of(series.outputs().getFirst(), symbols.createSymbol(SqlType.BIGINT))
                 : series.outputs();
         SelectBlock rows = expandRows.apply(
                 blocks, new Plan.TableFunction("wharf_series_block", arguments, series.withOrdinality(), values));
@@ -68,9 +68,5 @@ final class SeriesBlocks {
                                         ExpressionPrinter.printSymbol(
                                                 series.outputs().getLast())))
                 : rows;
-    }
-
-    private Symbol createSymbol(SqlType type) {
-        return new Symbol(nextSymbolId++, type);
     }
 }

@@ -11,6 +11,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,22 +24,24 @@ import java.util.Set;
  * its faults on the other shapes.
  */
 final class SubqueryLowering {
-    /** Far above the ids that the binder assigns. */
-    private static final int FIRST_SYMBOL_ID = 1 << 28;
 
     private final Set<Integer> correlatedTableIds = new HashSet<>();
-    private final InputOrder inputOrder = new InputOrder(this::createSymbol);
-    private int nextSymbolId = FIRST_SYMBOL_ID;
+    private final SymbolAllocator symbols;
+    private final InputOrder inputOrder;
 
-    private SubqueryLowering() {}
+    private SubqueryLowering(SymbolAllocator symbols) {
+        this.symbols = symbols;
+        this.inputOrder = new InputOrder(symbols::createSymbol);
+    }
 
     static Plan rewritePlan(Plan original) {
-        SubqueryLowering lowering = new SubqueryLowering();
+        SymbolAllocator symbols = SymbolAllocator.startAfter(original);
+        SubqueryLowering lowering = new SubqueryLowering(symbols);
         Plan joined = Plans.rewrite(
                 removeUnusedSubqueries(original),
-                node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, lowering::createSymbol) : node);
+                node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, symbols::createSymbol) : node);
         Plan plan = GuardLowering.rewritePlan(
-                new DisjunctiveJoins(lowering::createSymbol).lowerQuery(joined), lowering::createSymbol);
+                new DisjunctiveJoins(symbols::createSymbol).lowerQuery(joined), symbols::createSymbol);
         Plans.forEachNode(plan, node -> {
             if (node instanceof Plan.With with) {
                 for (Plan.CommonTable table : with.tables()) {
@@ -51,13 +54,13 @@ final class SubqueryLowering {
         Plan reduced = Plans.rewriteExpressions(
                 plan,
                 part -> ExistsLowering.lowerExists(
-                        part, lowering::isCorrelated, new ExistsExtrema(lowering::createSymbol)));
-        QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, lowering::createSymbol);
+                        part, lowering::isCorrelated, new ExistsExtrema(symbols::createSymbol)));
+        QuantifierLowering quantifiers = new QuantifierLowering(lowering::isCorrelated, symbols::createSymbol);
         Plan aggregated = Plans.rewriteExpressions(quantifiers.lowerQuery(reduced), lowering::lowerArray);
         return SubplanHoisting.rewritePlan(
                 Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode),
                 lowering::isCorrelated,
-                lowering::createSymbol);
+                symbols::createSymbol);
     }
 
     /** DuckDB runs the subquery of an output that nothing reads, and raises its errors. PostgreSQL does not. */
@@ -83,10 +86,6 @@ final class SubqueryLowering {
                         : node);
     }
 
-    private Symbol createSymbol(SqlType type) {
-        return new Symbol(nextSymbolId++, type);
-    }
-
     private boolean isCorrelated(Plan plan) {
         return !Plans.getFreeSymbols(plan).isEmpty()
                 || (!correlatedTableIds.isEmpty()
@@ -102,7 +101,7 @@ final class SubqueryLowering {
             return expression;
         }
         Plan.AggregateCall call = new Plan.AggregateCall(
-                createSymbol(type),
+                symbols.createSymbol(type),
                 FunctionCatalog.resolveAggregate("array_agg", query.getOutputTypes()),
                 query.outputs(),
                 false,
@@ -138,7 +137,7 @@ final class SubqueryLowering {
         }
         List<Plan.AggregateCall> calls = new ArrayList<>(aggregate.calls());
         calls.add(new Plan.AggregateCall(
-                createSymbol(SqlType.BIGINT),
+                symbols.createSymbol(SqlType.BIGINT),
                 FunctionCatalog.resolveAggregate("count", List.of()),
                 List.of(),
                 false,
@@ -154,7 +153,7 @@ final class SubqueryLowering {
         if (limit.count() instanceof Expression.Constant && limit.offset() instanceof Expression.Constant) {
             return order == null ? limit : new Plan.Limit(order, limit.count(), limit.offset());
         }
-        Symbol rowNumber = createSymbol(SqlType.BIGINT);
+        Symbol rowNumber = symbols.createSymbol(SqlType.BIGINT);
         Plan numbered = new Plan.Window(
                 order == null ? limit.input() : order.input(),
                 List.of(WindowCall.createRowNumber(rowNumber, order == null ? List.of() : order.keys())));
@@ -179,7 +178,7 @@ final class SubqueryLowering {
             return createBranches(aggregate);
         }
         MaterializedSubplan input = MaterializedSubplan.materializePlan(
-                aggregate.input(), Plans.getReferencedSymbols(aggregate), this::createSymbol);
+                aggregate.input(), Plans.getReferencedSymbols(aggregate), symbols::createSymbol);
         if (isCorrelated(aggregate.input())) {
             correlatedTableIds.add(input.table().id());
         }

@@ -1,5 +1,7 @@
 package io.wharf.executor.printer;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.sql.function.AggregateFunction;
@@ -12,6 +14,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.sql.plan.WindowCall;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -25,16 +28,20 @@ import java.util.function.BiConsumer;
  * where it may have more than the 18 integer digits of DuckDB's form of an unconstrained numeric.
  */
 final class WideAverages {
-    /** Above the ids of the binder and below those of {@link SubqueryLowering}. */
-    private static final int SYMBOL_BASE = 1 << 27;
 
     private static final List<String> PART_NAMES = List.of("count", "sum");
 
-    private WideAverages() {}
+    private final SymbolAllocator symbols;
+    private final Table<Symbol, Integer, Symbol> partSymbols = HashBasedTable.create();
+
+    private WideAverages(Plan root) {
+        symbols = SymbolAllocator.startAfter(root);
+    }
 
     static Plan rewritePlan(Plan plan) {
         return Plans.containsNode(plan, WideAverages::hasWideAverage)
-                ? Plans.rewrite(new Plan.Project(plan, Plans.passSymbols(plan.outputs())), WideAverages::rewriteNode)
+                ? Plans.rewrite(
+                        new Plan.Project(plan, Plans.passSymbols(plan.outputs())), new WideAverages(plan)::rewriteNode)
                 : plan;
     }
 
@@ -52,7 +59,7 @@ final class WideAverages {
                 && ComparisonPrinter.exceedsKeyRange(function.argumentTypes().getFirst());
     }
 
-    private static Plan rewriteNode(Plan node) {
+    private Plan rewriteNode(Plan node) {
         return switch (node) {
             case Plan.Project _ -> inlineAverages(node, new HashMap<>());
             case Plan.Sort(Plan.Project project, var keys) -> splitSortKeys(project, keys);
@@ -64,7 +71,7 @@ final class WideAverages {
     }
 
     /** Sorts by the integer part and then the fraction of each key that computes an average, since DuckDB can hold both. */
-    private static Plan splitSortKeys(Plan.Project project, List<SortKey> keys) {
+    private Plan splitSortKeys(Plan.Project project, List<SortKey> keys) {
         List<Plan.Assignment> assignments = new ArrayList<>(project.assignments());
         List<SortKey> splitKeys = new ArrayList<>();
         for (SortKey key : keys) {
@@ -82,7 +89,7 @@ final class WideAverages {
                     Lowering.applyOperator("%", value, new Expression.Constant(SqlType.NUMERIC, BigDecimal.ONE)));
             for (Expression part : parts) {
                 Plan.Assignment assignment = new Plan.Assignment(
-                        createPartSymbol(key.symbol(), PART_NAMES.size() + parts.indexOf(part), part.type()), part);
+                        getPartSymbol(key.symbol(), PART_NAMES.size() + parts.indexOf(part), part.type()), part);
                 if (!assignments.contains(assignment)) {
                     assignments.add(assignment);
                     splitKeys.add(new SortKey(assignment.symbol(), key.descending(), key.nullsFirst()));
@@ -93,18 +100,18 @@ final class WideAverages {
                 new Plan.Sort(new Plan.Project(project.input(), assignments), splitKeys), project.outputs());
     }
 
-    private static boolean isAverageValue(Expression value) {
+    private boolean isAverageValue(Expression value) {
         return NumericTypes.isUnconstrained(value.type())
                 && Expressions.getVolatility(value) != Volatility.VOLATILE
-                && Expressions.getReferencedSymbols(value).stream().anyMatch(symbol -> symbol.id() >= SYMBOL_BASE);
+                && Expressions.getReferencedSymbols(value).stream().anyMatch(partSymbols::containsValue);
     }
 
     /** {@code partIndex} selects the count, the sum, or one of the two sort keys of {@code symbol}. */
-    private static Symbol createPartSymbol(Symbol symbol, int partIndex, SqlType type) {
-        return new Symbol(SYMBOL_BASE + 4 * symbol.id() + partIndex, type);
+    private Symbol getPartSymbol(Symbol symbol, int partIndex, SqlType type) {
+        return partSymbols.row(symbol).computeIfAbsent(partIndex, _ -> symbols.createSymbol(type));
     }
 
-    private static Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) {
+    private Plan inlineAverages(Plan node, Map<Symbol, Expression> averages) {
         Plan extended = Plans.mapInputs(node, input -> addParts(input, averages));
         return averages.isEmpty()
                 ? node
@@ -112,7 +119,7 @@ final class WideAverages {
     }
 
     /** Adds a count and a sum for each wide average that {@code plan} outputs, and puts their quotient in {@code averages}. */
-    private static Plan addParts(Plan plan, Map<Symbol, Expression> averages) {
+    private Plan addParts(Plan plan, Map<Symbol, Expression> averages) {
         if (plan instanceof Plan.With with) {
             return new Plan.With(with.tables(), addParts(with.input(), averages));
         }
@@ -156,12 +163,12 @@ final class WideAverages {
     }
 
     /** Passes the count and the sum of {@code average} to {@code addCall}, and returns their quotient. */
-    private static Expression createQuotient(
+    private Expression createQuotient(
             Symbol symbol, AggregateFunction average, BiConsumer<Symbol, AggregateFunction> addCall) {
         List<Expression> parts = new ArrayList<>();
         for (String name : PART_NAMES) {
             AggregateFunction function = FunctionCatalog.resolveAggregate(name, average.argumentTypes());
-            Symbol part = createPartSymbol(symbol, parts.size(), function.resultType());
+            Symbol part = getPartSymbol(symbol, parts.size(), function.resultType());
             addCall.accept(part, function);
             parts.add(new Expression.Column(part));
         }

@@ -9,11 +9,11 @@ import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.executor.FixedSession;
-import io.wharf.optimizer.rewrite.Fallibility;
 import io.wharf.sql.function.CastFunctions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,7 +63,7 @@ class TotalFunctionTest {
 
     private static boolean isTotal(Expression expression) {
         Set<Expression> constants = new HashSet<>();
-        return Fallibility.isTotalGivenConstants(expression, constants)
+        return Fallibility.isLeakproofGivenConstants(expression, constants)
                 && !constants.contains(expression)
                 && !(expression instanceof Expression.Call call
                         && call.arguments().isEmpty());

@@ -11,6 +11,7 @@ import io.wharf.executor.merge.KeyedWrite;
 import io.wharf.executor.merge.MergeOperator;
 import io.wharf.executor.merge.RowProgram;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFileCache;
@@ -79,7 +80,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
         // The key is computed for every source row, even where the residual would have kept it from raising an error.
         if (!Expressions.isRepeatable(lookup.residual())
                 || (!lookup.residual().equals(Expressions.TRUE)
-                        && lookup.keys().stream().anyMatch(Expressions::mayRejectInput))) {
+                        && lookup.keys().stream().anyMatch(Fallibility::mayRejectInput))) {
             return null;
         }
         MergeOperator merge = new MergeOperator(write, executor);

@@ -5,14 +5,17 @@ import io.wharf.executor.local.operator.BoundedQuery;
 import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.optimizer.pruning.ColumnComparison;
+import io.wharf.optimizer.rewrite.ExposedSymbols;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -29,22 +32,19 @@ record JoinLookupPlanner(Planner planner) {
                 || Determinism.sharesChoice(new KeyPath(input, keys, List.of()), Determinism::isRepeatable)) {
             return Optional.empty();
         }
+        SymbolAllocator symbols = SymbolAllocator.startAfter(input);
         List<Expression> memberships = IntStream.range(0, keys.size())
                 .<Expression>mapToObj(index -> new Expression.SubqueryComparison(
                         ComparisonOperator.EQUAL,
                         false,
                         List.of(keys.get(index)),
                         new Plan.InputRelation(
-                                Integer.toString(index), List.of(createKeySymbol(index, keys.get(index))))))
+                                Integer.toString(index),
+                                List.of(symbols.createSymbol(keys.get(index).type())))))
                 .toList();
         return planner.compileBoundedQuery(
                 Plans.selectOutputs(JoinConditions.addFilter(input, memberships), planner.listLiveOutputs(input)),
                 access -> readsInputRelation(JoinConditions.addFilter(access.getScan(), access.getConditions())));
-    }
-
-    /** Returns a symbol that no bound plan has. */
-    static Symbol createKeySymbol(int keyIndex, Expression key) {
-        return new Symbol(Integer.MAX_VALUE - keyIndex, key.type());
     }
 
     static boolean readsInputRelation(Plan plan) {
@@ -68,8 +68,10 @@ record JoinLookupPlanner(Planner planner) {
             List<Symbol> leftSymbols, Plan right, boolean keepsUnmatched, List<Expression> joinConditions) {
         if (Plans.containsNode(right, Plan.Join.class::isInstance)
                 || joinConditions.stream()
-                        .anyMatch(condition ->
-                                Expressions.mayRejectInput(condition) || !Expressions.isRepeatable(condition))) {
+                        .anyMatch(condition -> (Fallibility.mayRejectInput(condition)
+                                        && !Collections.disjoint(
+                                                ExposedSymbols.findDirectlyExposedSymbols(condition), right.outputs()))
+                                || !Expressions.isRepeatable(condition))) {
             return null;
         }
         Plan search = JoinConditions.addFilter(right, joinConditions);

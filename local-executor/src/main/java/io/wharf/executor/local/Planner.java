@@ -30,13 +30,14 @@ import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.executor.local.summary.SummaryPlanner;
 import io.wharf.executor.vector.Vectors;
-import io.wharf.optimizer.rewrite.Fallibility;
-import io.wharf.optimizer.rewrite.LenientConditions;
+import io.wharf.optimizer.placement.ErrorCapture;
+import io.wharf.optimizer.rewrite.ExposedSymbols;
 import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
@@ -74,7 +75,7 @@ final class Planner {
     private final @Nullable SummaryPlanner summaries;
     private final QueryExecutor general;
     private final Set<Symbol> liveSymbols;
-    private final Fallibility fallibility;
+    private final ExposedSymbols exposure;
     private final IdentityHashMap<Plan, Subquery> subqueries = new IdentityHashMap<>();
     private final Map<Integer, CommonTable> commonTables = new HashMap<>();
     private final Map<Plan, Object> sharedResultKeys = new HashMap<>();
@@ -90,7 +91,7 @@ final class Planner {
         this.general = general;
         this.liveSymbols = LiveSymbols.findLiveSymbols(root);
         this.summaries = summaries == null ? null : new SummaryPlanner(summaries, columns, liveSymbols);
-        this.fallibility = new Fallibility(root);
+        this.exposure = new ExposedSymbols(root);
     }
 
     IdentityHashMap<Plan, Subquery> getSubqueries() {
@@ -127,6 +128,7 @@ final class Planner {
         return switch (plan) {
             case Plan.TableScan scan -> compileScan(scan, conditions);
             case Plan.Filter filter -> compileFilter(filter, conditions);
+            case Plan.SecurityBarrier _ -> throw new IllegalArgumentException("a security barrier was not placed");
             case Plan.Project project -> compileProject(project, conditions);
             case Plan.Join join -> new JoinPlanner(this).compileJoin(join, conditions);
             case Plan.Aggregate aggregate -> compileAggregate(aggregate, conditions);
@@ -329,14 +331,14 @@ final class Planner {
             Expression inlined = Expressions.replaceColumns(condition, definitions);
             Set<Expression> constants = new LinkedHashSet<>();
             if (evaluatesConditionsLast(project.input())
-                    || LenientConditions.isLenient(inlined)
-                    || (fallibility.findExposedSymbols(inlined).isEmpty()
-                            && Fallibility.isTotalGivenConstants(inlined, constants))) {
+                    || ErrorCapture.isRelaxedCondition(inlined)
+                    || (exposure.findExposedSymbols(inlined).isEmpty()
+                            && Fallibility.isLeakproofGivenConstants(inlined, constants))) {
                 pushedConstants.addAll(constants);
                 pushed.add(inlined);
             } else {
                 retained.add(condition);
-                pushed.add(LenientConditions.wrapCondition(inlined));
+                pushed.add(ErrorCapture.relaxCondition(inlined));
             }
         }
         Operator input = compilePlan(project.input(), pushed);
@@ -348,6 +350,7 @@ final class Planner {
     /** Returns whether a condition that is pushed into {@code plan} reads only rows that {@code plan} returns. */
     private static boolean evaluatesConditionsLast(Plan plan) {
         return plan instanceof Plan.TableScan
+                || plan instanceof Plan.Project
                 || (plan instanceof Plan.Filter(Plan.TableScan _, Expression condition) && !isVolatile(condition));
     }
 

@@ -7,15 +7,16 @@ import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.runtime.Operator;
-import io.wharf.optimizer.rewrite.Fallibility;
-import io.wharf.optimizer.rewrite.LosslessCasts;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
+import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -73,12 +74,12 @@ record SemiJoinPlanner(Planner planner) {
     private Pipeline addKeyHint(Pipeline outer, Plan right, List<List<Expression>> keyPairs) {
         List<ColumnDefinition> columns = new ArrayList<>();
         List<Plan.Assignment> keys = new ArrayList<>();
+        SymbolAllocator symbols = SymbolAllocator.startAfter(right);
         for (List<Expression> pair : keyPairs) {
             ColumnDefinition column = outer.findColumn(pair.getFirst());
             if (column != null) {
                 columns.add(column);
-                keys.add(new Plan.Assignment(
-                        JoinLookupPlanner.createKeySymbol(keys.size(), pair.getLast()), pair.getLast()));
+                keys.add(new Plan.Assignment(symbols.createSymbol(pair.getLast().type()), pair.getLast()));
             }
         }
         if (columns.isEmpty() || JoinLookupPlanner.readsInputRelation(right) || !Determinism.isRepeatable(right)) {

@@ -4,6 +4,7 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -24,7 +25,7 @@ record SingleRowInliner(Planner planner) {
         for (Plan input : inputs) {
             Predicate<Expression> isJoinComparison = condition -> condition instanceof Expression.Comparison
                     && Expressions.isRepeatable(condition)
-                    && !Expressions.mayRejectInput(condition)
+                    && !Fallibility.mayRejectInput(condition)
                     && !JoinConditions.refersOnlyTo(condition, input.outputs())
                     && !Collections.disjoint(Expressions.getReferencedSymbols(condition), input.outputs());
             Map<Symbol, Expression> values = findSingleRow(input);

@@ -13,6 +13,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +28,17 @@ final class KeyLists {
      * Replaces each {@code key IN (...)} among {@code conjuncts} with equalities, and joins its distinct members to {@code source}.
      * Without {@code allowsProduct}, it does so only while the source is {@link #SINGLE_ROW}.
      */
-    static Plan joinKeyLists(Plan source, Plan.TableScan target, List<Expression> conjuncts, boolean allowsProduct) {
+    static Plan joinKeyLists(
+            Plan source,
+            Plan.TableScan target,
+            List<Expression> conjuncts,
+            boolean allowsProduct,
+            SymbolAllocator allocator) {
         List<Expression> keyColumns = KeyedWrite.listKeySymbols(target).stream()
                 .<Expression>map(Expression.Column::new)
                 .toList();
         Plan joined = source;
-        int firstSymbolId = MergeOperator.FIRST_KEY_SYMBOL_ID;
+
         for (int index = conjuncts.size() - 1; index >= 0 && (allowsProduct || joined.equals(SINGLE_ROW)); index--) {
             Membership membership = Membership.findMembership(conjuncts.get(index));
             if (membership == null
@@ -41,8 +47,8 @@ final class KeyLists {
                     || !keyColumns.containsAll(membership.operands())) {
                 continue;
             }
-            firstSymbolId -= membership.operands().size();
-            Plan members = listMembers(conjuncts.remove(index), firstSymbolId);
+
+            Plan members = listMembers(conjuncts.remove(index), allocator);
             Plan distinct = new Plan.Aggregate(members, members.outputs(), List.of(members.outputs()), List.of());
             joined = joined.equals(SINGLE_ROW) ? distinct : createCrossJoin(joined, distinct);
             Streams.forEachPair(
@@ -54,30 +60,29 @@ final class KeyLists {
         return joined;
     }
 
-    private static Plan listMembers(Expression membership, int firstSymbolId) {
+    private static Plan listMembers(Expression membership, SymbolAllocator allocator) {
         return switch (membership) {
             case Expression.ArrayComparison comparison -> {
                 SqlType type = Objects.requireNonNull(comparison.array().type().elementType());
                 yield new Plan.TableFunction(
-                        "unnest", List.of(comparison.array()), false, List.of(new Symbol(firstSymbolId, type)));
+                        "unnest", List.of(comparison.array()), false, List.of(allocator.createSymbol(type)));
             }
             case Expression.InList list ->
                 listTuples(
                         new TupleList(
                                 List.of(list.operand()),
                                 list.items().stream().map(List::of).toList()),
-                        firstSymbolId);
-            case Expression.Or or -> listTuples(Objects.requireNonNull(TupleList.findTuples(or)), firstSymbolId);
+                        allocator);
+            case Expression.Or or -> listTuples(Objects.requireNonNull(TupleList.findTuples(or)), allocator);
             default -> ((Expression.SubqueryComparison) membership).query();
         };
     }
 
-    private static Plan listTuples(TupleList list, int firstSymbolId) {
+    private static Plan listTuples(TupleList list, SymbolAllocator allocator) {
         List<Symbol> symbols = new ArrayList<>();
         for (Expression operand : list.operands()) {
             int index = symbols.size();
-            symbols.add(new Symbol(
-                    firstSymbolId + index,
+            symbols.add(allocator.createSymbol(
                     operand.type().kind() == TypeKind.NUMERIC
                             ? selectNumericType(Lists.transform(list.tuples(), tuple -> tuple.get(index)))
                             : widenType(operand.type())));

@@ -8,6 +8,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,8 @@ public record KeyedWrite(Plan source, Plan rowPlan, Lookup lookup) {
         Plan rowPlan = RowProgram.replaceInput(changes, join);
         if (inner) {
             rowPlan = removeJoinFilter(rowPlan, conjuncts);
-            source = KeyLists.joinKeyLists(source, target, conjuncts, allowsProduct);
+            source = KeyLists.joinKeyLists(
+                    source, target, conjuncts, allowsProduct, SymbolAllocator.startAfter(changes));
         }
         JoinCondition condition = JoinCondition.splitConjuncts(conjuncts, source, target);
         if (condition == null) {

@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class MergeOperator {
     /** For each input, {@code sourceIndexes} has the result of {@link #findSourceIndex}. */
     private record Branch(List<Symbol> inputs, List<Integer> sourceIndexes, Supplier<PreparedQuery> query) {}
-
-    /** Above the ids of the binder, and below those that the printer adds. {@link KeyLists} counts down from it. */
-    static final int FIRST_KEY_SYMBOL_ID = 3 << 24;
 
     private final Plan.TableScan target;
     private final Plan source;
@@ -73,9 +71,9 @@ public final class MergeOperator {
                 .flatMap(program -> program.inputs().stream())
                 .collect(Collectors.toSet());
         List<Plan.Assignment> assignments = new ArrayList<>();
-        lookup.keys()
-                .forEach(key -> assignments.add(
-                        new Plan.Assignment(new Symbol(FIRST_KEY_SYMBOL_ID + assignments.size(), key.type()), key)));
+        SymbolAllocator allocator = SymbolAllocator.startAfter(
+                KeyLists.createCrossJoin(write.source(), RowProgram.replaceInput(write.rowPlan(), target)));
+        lookup.keys().forEach(key -> assignments.add(new Plan.Assignment(allocator.createSymbol(key.type()), key)));
         assignments.addAll(Plans.passSymbols(
                 sourceSymbols.stream().filter(readSymbols::contains).toList()));
         source = new Plan.Project(write.source(), assignments);

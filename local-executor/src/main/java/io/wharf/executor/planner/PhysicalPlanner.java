@@ -10,6 +10,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.bulk.KeyJoinQuery;
 import io.wharf.executor.local.LocalExecutor;
+import io.wharf.executor.rowwise.RowByRowQuery;
 import io.wharf.optimizer.rewrite.OrderedJoins;
 import io.wharf.optimizer.rewrite.SideEffectColumns;
 import io.wharf.sql.plan.Plan;
@@ -65,14 +66,22 @@ public final class PhysicalPlanner implements QueryExecutor {
     }
 
     @Override
-    public PreparedQuery prepareQuery(Plan original) {
-        Plan plan = SettingCalls.rewritePlan(SideEffectColumns.applyLimitsFirst(original));
+    public PreparedQuery prepareQuery(Plan plan) {
+        return RowByRowQuery.changesSettings(plan)
+                ? new RowByRowQuery(plan, this::prepareBatchQuery)
+                : prepareBatchQuery(plan);
+    }
+
+    private PreparedQuery prepareBatchQuery(Plan original) {
+        Plan plan = SideEffectColumns.applyLimitsFirst(original);
         return createQuery(plan, keyJoins == null ? null : keyJoins.compileKeyJoin(plan, withoutColumnCache(general)));
     }
 
     @Override
     public PreparedQuery prepareBulkQuery(Plan plan) {
-        return createQuery(plan, keyJoins == null ? null : keyJoins.compilePageScan(plan, this));
+        return RowByRowQuery.changesSettings(plan)
+                ? prepareQuery(plan)
+                : createQuery(plan, keyJoins == null ? null : keyJoins.compilePageScan(plan, this));
     }
 
     @Override
@@ -95,8 +104,8 @@ public final class PhysicalPlanner implements QueryExecutor {
                 plan,
                 bulkPlan,
                 localPlan,
-                Suppliers.memoize(() ->
-                        new LateProjectionQuery(general, SideEffectColumns.rewritePlan(OrderedJoins.lowerJoins(plan)))),
+                Suppliers.memoize(
+                        () -> general.prepareQuery(SideEffectColumns.rewritePlan(OrderedJoins.lowerJoins(plan)))),
                 usesColumnCache ? local.createUsageRecorder(plan) : null,
                 isAnalytic && usesColumnCache && localPlan != null
                         ? analyticStatistics.get(plan.hashCode())

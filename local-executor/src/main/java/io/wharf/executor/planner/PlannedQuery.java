@@ -1,14 +1,11 @@
 package io.wharf.executor.planner;
 
-import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.local.UsageRecorder;
-import io.wharf.optimizer.rewrite.LateProjections;
-import io.wharf.optimizer.rewrite.SideEffectColumns;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.List;
@@ -30,7 +27,6 @@ final class PlannedQuery implements PreparedQuery {
     private final @Nullable UsageRecorder usageRecorder;
     private final QueryStatistics statistics;
     private final boolean isVolatile;
-    private final boolean mayChangeSettings;
 
     PlannedQuery(
             Plan plan,
@@ -41,7 +37,6 @@ final class PlannedQuery implements PreparedQuery {
             QueryStatistics statistics) {
         this.plan = plan;
         this.isVolatile = Plans.isVolatile(plan);
-        this.mayChangeSettings = isVolatile && SideEffectColumns.hasSideEffect(plan);
         this.statistics = statistics;
         this.bulkPlan = bulkPlan;
         this.localPlan = localPlan;
@@ -96,7 +91,6 @@ final class PlannedQuery implements PreparedQuery {
             return generalQuery.get().execute(context);
         }
         CounterReplay counters = isVolatile ? new CounterReplay() : null;
-        SettingReplay settings = mayChangeSettings ? new SettingReplay() : null;
         long startNanos = System.nanoTime();
         if (statistics.tryStartSkip()) {
             try {
@@ -105,26 +99,14 @@ final class PlannedQuery implements PreparedQuery {
                 statistics.finishSkip(System.nanoTime() - startNanos);
             }
         }
-        RowStream rows;
-        try {
-            ExecutionContext recording = counters == null ? context : counters.recordNumbers(context);
-            rows = localPlan.tryExecute(settings == null ? recording : settings.recordChanges(recording));
-        } catch (WharfException error) {
-            if (!error.getSqlState().isDataException()
-                    || isVolatile
-                    || LateProjections.rewritePlan(plan).isEmpty()) {
-                throw error;
-            }
-            // The error may stem from a row that the query removes, which LateProjectionQuery avoids.
-            return generalQuery.get().execute(context);
-        }
+        RowStream rows = localPlan.tryExecute(counters == null ? context : counters.recordNumbers(context));
         if (rows != null) {
             statistics.recordLocalAnswer();
             return rows;
         }
         long fallbackNanos = System.nanoTime();
         ExecutionContext replaying = counters == null ? context : counters.replayNumbers(context);
-        rows = generalQuery.get().execute(settings == null ? replaying : settings.hideChanges(replaying));
+        rows = generalQuery.get().execute(replaying);
         statistics.recordFallback(
                 fallbackNanos - startNanos, System.nanoTime() - fallbackNanos, countTableRows(context));
         return rows;

@@ -19,6 +19,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.table.TableSnapshot;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -64,7 +65,8 @@ final class TargetReader {
                 new Plan.InputRelation(
                         "keys",
                         key.stream()
-                                .map(symbol -> new Symbol(Integer.MAX_VALUE - symbol.id(), symbol.type()))
+                                .map(Symbol::type)
+                                .map(SymbolAllocator.startAfter(target)::createSymbol)
                                 .toList()));
         query = columns.isEmpty()
                 ? null

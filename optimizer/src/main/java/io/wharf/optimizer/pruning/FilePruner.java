@@ -3,7 +3,7 @@ package io.wharf.optimizer.pruning;
 import com.google.common.base.Predicates;
 import io.wharf.common.WharfException;
 import io.wharf.data.Values;
-import io.wharf.optimizer.rewrite.LenientConditions;
+import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
@@ -89,7 +89,7 @@ public final class FilePruner {
             case Expression.And and -> combineTemplates(and.operands(), false);
             case Expression.Or or -> combineTemplates(or.operands(), true);
             case Expression.Call call
-            when LenientConditions.isLenient(call) ->
+            when ErrorCapture.isRelaxedCondition(call) ->
                 createTemplate(call.arguments().getFirst());
             case Expression.InList in ->
                 createSetTemplate(

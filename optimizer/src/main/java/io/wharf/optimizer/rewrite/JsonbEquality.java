@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The local executor does not compare jsonb. It compares a text that is equal for equal values, which a function index can hold. */
 public final class JsonbEquality {
-    static final String KEY_FUNCTION = "wharf_jsonb_equality_key";
+    private static final String KEY_FUNCTION = "wharf_jsonb_equality_key";
 
     private JsonbEquality() {}
 

@@ -1,5 +1,7 @@
 package io.wharf.optimizer.rewrite;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -16,9 +18,8 @@ import java.util.Set;
 
 /** The symbols whose values a query needs. A column that only passes through {@code SELECT *} is not among them. */
 public final class LiveSymbols {
-    private final Map<Symbol, Expression> definitions = new HashMap<>();
+    private final ListMultimap<Symbol, Expression> definitions = ArrayListMultimap.create();
     private final Map<Integer, List<Symbol>> commonTableOutputs = new HashMap<>();
-    private final Set<Symbol> symbols = new HashSet<>();
 
     private LiveSymbols() {}
 
@@ -26,14 +27,41 @@ public final class LiveSymbols {
         LiveSymbols analysis = new LiveSymbols();
         List<Symbol> required = new ArrayList<>(root.outputs());
         Plans.forEachNode(root, node -> analysis.visitNode(node, required));
+        return analysis.findSources(required);
+    }
+
+    /** Returns the symbols on which the conditions of the filters and joins of {@code root} depend. */
+    public static Set<Symbol> findConditionSymbols(Plan root) {
+        LiveSymbols analysis = new LiveSymbols();
+        List<Symbol> required = new ArrayList<>();
+        Plans.forEachNode(root, node -> {
+            analysis.visitNode(
+                    node, node instanceof Plan.Filter || node instanceof Plan.Join ? required : new ArrayList<>());
+            if (node instanceof Plan.SetOperation) {
+                Plans.getInputs(node).forEach(input -> analysis.addAliases(node.outputs(), input.outputs()));
+            }
+        });
+        return analysis.findSources(required);
+    }
+
+    /** Returns the symbols of {@code required}, which it empties, and those that they are computed from. */
+    private Set<Symbol> findSources(List<Symbol> required) {
+        Set<Symbol> symbols = new HashSet<>();
         while (!required.isEmpty()) {
             Symbol symbol = required.removeLast();
-            Expression definition = analysis.definitions.get(symbol);
-            if (analysis.symbols.add(symbol) && definition != null) {
-                required.addAll(Expressions.getReferencedSymbols(definition));
+            if (symbols.add(symbol)) {
+                definitions
+                        .get(symbol)
+                        .forEach(definition -> required.addAll(Expressions.getReferencedSymbols(definition)));
             }
         }
-        return analysis.symbols;
+        return symbols;
+    }
+
+    private void addAliases(List<Symbol> aliases, List<Symbol> sources) {
+        for (int index = 0; index < sources.size(); index++) {
+            definitions.put(aliases.get(index), new Expression.Column(sources.get(index)));
+        }
     }
 
     private void visitNode(Plan node, List<Symbol> required) {
@@ -56,10 +84,7 @@ public final class LiveSymbols {
                             commonTableOutputs.put(table.id(), table.query().outputs()));
         }
         if (node instanceof Plan.CommonTableScan scan) {
-            List<Symbol> sources = Objects.requireNonNull(commonTableOutputs.get(scan.id()));
-            for (int index = 0; index < sources.size(); index++) {
-                definitions.put(scan.outputs().get(index), new Expression.Column(sources.get(index)));
-            }
+            addAliases(scan.outputs(), Objects.requireNonNull(commonTableOutputs.get(scan.id())));
         }
         for (Expression expression : Plans.getExpressions(node)) {
             Expressions.forEachNode(expression, part -> {

@@ -7,6 +7,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.sql.plan.WindowCall;
 import java.util.HashSet;
 import java.util.List;
@@ -14,15 +15,18 @@ import java.util.Set;
 
 /** Supports {@link Plan.Join#ordered} for the executors whose joins reorder rows. */
 public final class OrderedJoins {
-    /** A plan has at most one ordered join. */
-    private static final Symbol ROW_NUMBER = new Symbol(7 << 24, SqlType.BIGINT);
 
     private OrderedJoins() {}
 
     /** Replaces the ordered join of {@code plan} with an unordered one that is sorted by the number of its left row. */
     public static Plan lowerJoins(Plan plan) {
+        SymbolAllocator symbols = SymbolAllocator.startAfter(plan);
         return Plans.containsNode(plan, OrderedJoins::needsOrder)
-                ? Plans.rewrite(plan, node -> needsOrder(node) ? sortJoin((Plan.Join) node) : node)
+                ? Plans.rewrite(
+                        plan,
+                        node -> needsOrder(node)
+                                ? sortJoin((Plan.Join) node, symbols.createSymbol(SqlType.BIGINT))
+                                : node)
                 : plan;
     }
 
@@ -37,11 +41,11 @@ public final class OrderedJoins {
                 && !hasUniqueKeys(join.left(), Expressions.getReferencedSymbols(join.condition()));
     }
 
-    private static Plan sortJoin(Plan.Join join) {
-        Plan numbered = new Plan.Window(join.left(), List.of(WindowCall.createRowNumber(ROW_NUMBER, List.of())));
+    private static Plan sortJoin(Plan.Join join, Symbol rowNumber) {
+        Plan numbered = new Plan.Window(join.left(), List.of(WindowCall.createRowNumber(rowNumber, List.of())));
         Plan unordered = new Plan.Join(join.kind(), numbered, join.right(), join.condition(), join.lateral());
         return Plans.selectOutputs(
-                new Plan.Sort(unordered, List.of(new SortKey(ROW_NUMBER, false, false))), join.outputs());
+                new Plan.Sort(unordered, List.of(new SortKey(rowNumber, false, false))), join.outputs());
     }
 
     private static boolean isSorted(Plan plan) {

@@ -13,8 +13,6 @@ import java.util.Set;
 
 /** DuckDB removes a column that nothing reads, even if it has a side effect. A volatile filter that is always TRUE reads each such column. */
 public final class SideEffectColumns {
-    /** Starts the names of the functions that evaluate the calls of one row. Functions are compared by name, so each has a number. */
-    public static final String ROW_FUNCTION_PREFIX = "setting calls ";
 
     private static final Set<String> FUNCTION_NAMES =
             Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
@@ -71,9 +69,7 @@ public final class SideEffectColumns {
     public static boolean hasSideEffect(Expression expression) {
         return Expressions.anyMatch(expression, node -> {
             if (node instanceof Expression.Call(ScalarFunction function, var _)) {
-                return FUNCTION_NAMES.contains(function.name())
-                        || LockFunctions.isLockFunction(function.name())
-                        || function.name().startsWith(ROW_FUNCTION_PREFIX);
+                return FUNCTION_NAMES.contains(function.name()) || LockFunctions.isLockFunction(function.name());
             }
             Plan subquery = Expressions.getSubquery(node);
             return subquery != null && hasSideEffect(subquery);

@@ -10,6 +10,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives {@code sum} and {@code avg} of numerics cheaper arguments, with the same results. */
 public final class SumRewriter {
-    /** Above the ids of the binder and below those of {@code ExactOutputs}. */
-    private static final int FIRST_SYMBOL_ID = 1 << 30;
 
     /** The parts of the aggregation that replaces one. */
     private static final class Replacement {
@@ -33,7 +32,11 @@ public final class SumRewriter {
         }
     }
 
-    private int nextSymbolId = FIRST_SYMBOL_ID;
+    private final SymbolAllocator symbols;
+
+    public SumRewriter(SymbolAllocator symbols) {
+        this.symbols = symbols;
+    }
 
     /** Sums each unconstrained numeric that is a {@link ScaledDecimal} natively, and rounds it to its greatest scale. */
     public Plan splitScales(Plan plan) {
@@ -98,7 +101,7 @@ public final class SumRewriter {
         Expression.When whenNull = new Expression.When(
                 new Expression.IsNull(new Expression.Column(value)), new Expression.Constant(SqlType.INTEGER, null));
         Expression anyScale = new Expression.Column(defineBeside(replacement, call, decimal.scale()));
-        Symbol scale = createSymbol(SqlType.INTEGER);
+        Symbol scale = symbols.createSymbol(SqlType.INTEGER);
         replacement.input = addAssignment(
                 new Plan.Project(replacement.input, Plans.passSymbols(replacement.input.outputs())),
                 new Plan.Assignment(scale, new Expression.Case(SqlType.INTEGER, List.of(whenNull), anyScale)));
@@ -115,7 +118,7 @@ public final class SumRewriter {
     /** Adds an aggregate call with the filter of {@code original}, and returns its result. */
     private Expression addCall(Replacement replacement, String name, Symbol argument, Plan.AggregateCall original) {
         AggregateFunction function = FunctionCatalog.resolveAggregate(name, List.of(argument.type()));
-        Symbol result = createSymbol(function.resultType());
+        Symbol result = symbols.createSymbol(function.resultType());
         replacement.calls.add(
                 new Plan.AggregateCall(result, function, List.of(argument), false, original.filter(), List.of()));
         return new Expression.Column(result);
@@ -135,7 +138,7 @@ public final class SumRewriter {
 
     /** Computes {@code expression} in the projection that defines the argument of {@code call}, and returns its symbol. */
     private Symbol defineBeside(Replacement replacement, Plan.AggregateCall call, Expression expression) {
-        Plan.Assignment assignment = new Plan.Assignment(createSymbol(expression.type()), expression);
+        Plan.Assignment assignment = new Plan.Assignment(symbols.createSymbol(expression.type()), expression);
         replacement.input = insertAssignment(
                 (Plan.Project) replacement.input, call.arguments().getFirst(), assignment);
         return assignment.symbol();
@@ -160,9 +163,5 @@ public final class SumRewriter {
                 project.input(),
                 Stream.concat(project.assignments().stream(), Stream.of(assignment))
                         .toList());
-    }
-
-    private Symbol createSymbol(SqlType type) {
-        return new Symbol(nextSymbolId++, type);
     }
 }

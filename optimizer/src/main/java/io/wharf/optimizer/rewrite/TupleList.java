@@ -8,12 +8,13 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.ConstantRows;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 public record TupleList(List<Expression> operands, List<List<Expression>> tuples) {
     /** DuckDB evaluates a shorter OR faster than it plans a join. */
     private static final int MIN_JOINED_TUPLE_COUNT = 16;
-
-    private static final int FIRST_SYMBOL_ID = 5 << 27;
 
     /** Returns null if {@code or} has another form. */
     public static @Nullable TupleList findTuples(Expression.Or or) {
@@ -61,19 +60,19 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
 
     /** Replaces the long lists of constants in the filters of {@code plan} by forms that DuckDB hashes. */
     public static Plan convertToJoins(Plan plan) {
-        AtomicInteger nextSymbolId = new AtomicInteger(FIRST_SYMBOL_ID);
+        SymbolAllocator allocator = SymbolAllocator.startAfter(plan);
         return Plans.rewrite(
                 plan,
                 node -> node instanceof Plan.Filter(Plan input, Expression condition)
                         ? new Plan.Filter(
                                 input,
                                 Expressions.combineConjuncts(Expressions.splitConjuncts(condition).stream()
-                                        .map(conjunct -> convertConjunct(conjunct, nextSymbolId))
+                                        .map(conjunct -> convertConjunct(conjunct, allocator))
                                         .toList()))
                         : node);
     }
 
-    private static Expression convertConjunct(Expression conjunct, AtomicInteger nextSymbolId) {
+    private static Expression convertConjunct(Expression conjunct, SymbolAllocator allocator) {
         TupleList list = conjunct instanceof Expression.Or or && or.operands().size() >= MIN_JOINED_TUPLE_COUNT
                 ? findTuples(or)
                 : null;
@@ -91,7 +90,7 @@ public record TupleList(List<Expression> operands, List<List<Expression>> tuples
             if (type == null) {
                 return conjunct;
             }
-            symbols.add(new Symbol(nextSymbolId.getAndIncrement(), type));
+            symbols.add(allocator.createSymbol(type));
         }
         if (symbols.size() > 1) {
             RowBatch rows = RowBatch.of(

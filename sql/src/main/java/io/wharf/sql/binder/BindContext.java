@@ -15,6 +15,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class BindContext {
     private boolean mayLackRows;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
-    private int nextSymbolId;
+    private final SymbolAllocator symbols = new SymbolAllocator();
     private int nextCommonTableId;
 
     BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes, SchemaHistory history) {
@@ -202,7 +203,7 @@ final class BindContext {
     }
 
     Symbol createSymbol(SqlType type) {
-        return new Symbol(nextSymbolId++, type);
+        return symbols.createSymbol(type);
     }
 
     List<Symbol> createSymbols(List<SqlType> types) {

@@ -17,6 +17,7 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -328,7 +329,7 @@ final class CallBinder {
         return filter == null
                         || !canFail
                         || (Expressions.getReferencedSymbols(argument).isEmpty()
-                                && !Expressions.mayRejectInput(argument))
+                                && !Fallibility.mayRejectInput(argument))
                         || Plans.isVolatile(new Plan.Values(List.of(), List.of(List.of(filter))))
                 ? argument
                 : new Expression.Case(

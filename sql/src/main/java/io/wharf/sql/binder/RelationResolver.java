@@ -9,7 +9,6 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.Parser;
-import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.system.SystemCatalog;
@@ -215,15 +214,16 @@ final class RelationResolver {
         if (enclosingView == null) {
             context.getDefinitionPlans().add(plan);
         }
-        // The executors keep a fallible condition above a Project, so that it never reads a row that the view hides.
-        return BoundQuery.of(
-                plan instanceof Plan.Project || Plans.getInputs(plan).isEmpty()
-                        ? plan
-                        : new Plan.Project(
-                                plan,
-                                plan.outputs().stream()
-                                        .map(symbol -> new Plan.Assignment(symbol, new Expression.Column(symbol)))
-                                        .toList()),
-                query.names());
+        return BoundQuery.of(addSecurityBarrier(plan), query.names());
+    }
+
+    /** The barrier is below the select list of {@code view}, which removes no row. */
+    private static Plan addSecurityBarrier(Plan view) {
+        if (view instanceof Plan.Project) {
+            return Plans.mapInputs(view, RelationResolver::addSecurityBarrier);
+        }
+        return view instanceof Plan.SecurityBarrier || Plans.getInputs(view).isEmpty()
+                ? view
+                : new Plan.SecurityBarrier(view);
     }
 }

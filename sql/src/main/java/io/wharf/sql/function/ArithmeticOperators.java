@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Numerics;
@@ -53,12 +54,14 @@ final class ArithmeticOperators {
         defineInteger(registry, "+", "{0} + {1}", Math::addExact);
         defineInteger(registry, "-", "{0} - {1}", Math::subtractExact);
         defineInteger(registry, "*", "{0} * {1}", Math::multiplyExact);
-        defineInteger(registry, "/", "{0} // {1}", (left, right) -> Math.divideExact(left, checkDivisor(right)));
+        defineInteger(registry, "/", "{0} // {1}", (left, right) -> Math.divideExact(left, checkDivisor(right)))
+                .withFailureRule(FailureRule.DIVISION);
         defineInteger(
-                registry,
-                "%, mod",
-                "CASE WHEN {1} = -1 THEN {0} % 1 ELSE {0} % {1} END",
-                (left, right) -> left % checkDivisor(right));
+                        registry,
+                        "%, mod",
+                        "CASE WHEN {1} = -1 THEN {0} % 1 ELSE {0} % {1} END",
+                        (left, right) -> left % checkDivisor(right))
+                .withFailureRule(FailureRule.DIVISION);
         registry.define("-(T) -> T for T in int2, int4, int8")
                 .withSql("-{0}")
                 .withJava(call -> Math.negateExact(call.getLong(0)));
@@ -82,8 +85,10 @@ final class ArithmeticOperators {
                 .withJava(call -> call.getLong(0) >> call.getInt(1));
     }
 
-    private static void defineInteger(Registry registry, String names, String template, LongBinaryOperator operator) {
-        registry.define(names + INTEGER_OPERANDS)
+    @CanIgnoreReturnValue
+    private static Definition defineInteger(
+            Registry registry, String names, String template, LongBinaryOperator operator) {
+        return registry.define(names + INTEGER_OPERANDS)
                 .withSql(template)
                 .withJava(call -> operator.applyAsLong(call.getLong(0), call.getLong(1)));
     }
@@ -101,6 +106,7 @@ final class ArithmeticOperators {
                 .withJava(call -> checkFloatResult(
                         call, call.getDouble(0) * call.getDouble(1), call.getDouble(0) == 0 || call.getDouble(1) == 0));
         defineFloat(registry, "/")
+                .withFailureRule(FailureRule.DIVISION)
                 .withSql(
                         "{0} / {1}",
                         "{1} = 0 OR isinf({0} / nullif({1}, 0)) OR ({0} / nullif({1}, 0) = 0 AND {0} <> 0)")
@@ -147,8 +153,10 @@ final class ArithmeticOperators {
                 .withSqlRule(ArithmeticOperators::createProductTemplate)
                 .withJava(call -> call.getDecimal(0).multiply(call.getDecimal(1)));
         registry.define("/" + NUMERIC_OPERANDS)
+                .withFailureRule(FailureRule.DIVISION)
                 .withJava(call -> Numerics.divide(call.getDecimal(0), checkDivisor(call.getDecimal(1))));
         registry.define("%, mod" + NUMERIC_OPERANDS)
+                .withFailureRule(FailureRule.DIVISION)
                 .withResultType(additionType)
                 .withJava(ArithmeticOperators::computeRemainder);
         registry.define("-(numeric) -> numeric")

@@ -23,17 +23,20 @@ final class BinaryFunctions {
 
     static void defineAll(Registry registry) {
         registry.define("length, octet_length(bytea) -> int4")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("octet_length({0})")
                 .withJava(call -> call.getBytes(0).length);
         registry.define("||(bytea, bytea) -> bytea")
                 .withSql("{0} || {1}")
                 .withJava(call -> Bytes.concat(call.getBytes(0), call.getBytes(1)));
-        registry.define("substring, substr(bytea, int4, int4?) -> bytea").withJava(call -> {
-            byte[] bytes = call.getBytes(0);
-            int start = Math.clamp(call.getLong(1) - 1, 0, bytes.length);
-            return Arrays.copyOfRange(
-                    bytes, start, Math.clamp(StringFunctions.computeSubstringEnd(call), start, bytes.length));
-        });
+        registry.define("substring, substr(bytea, int4, int4?) -> bytea")
+                .withFailureRule(FailureRule.POSITIVE_INTEGERS)
+                .withJava(call -> {
+                    byte[] bytes = call.getBytes(0);
+                    int start = Math.clamp(call.getLong(1) - 1, 0, bytes.length);
+                    return Arrays.copyOfRange(
+                            bytes, start, Math.clamp(StringFunctions.computeSubstringEnd(call), start, bytes.length));
+                });
         registry.define("md5(T) -> text for T in text, bytea")
                 .withSql("md5({0})")
                 .withJava(call ->

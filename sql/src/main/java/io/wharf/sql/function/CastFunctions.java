@@ -5,7 +5,10 @@ import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.LosslessCasts;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,29 @@ public final class CastFunctions {
     /** A decimal of up to this many digits converts to a double with one rounding. */
     private static final int EXACT_DOUBLE_DIGITS = 15;
 
+    private static final Set<TypeKind> PARSED_KINDS =
+            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.JSON, TypeKind.JSONB);
+
     private CastFunctions() {}
+
+    public static FailureMode getFailureMode(Expression.Cast cast) {
+        SqlType source = cast.operand().type();
+        boolean isUnmodified = cast.type().precision() == SqlType.UNSPECIFIED;
+        boolean acceptsAllValues = switch (cast.type().kind()) {
+            case TEXT, VARCHAR, CHAR -> isUnmodified;
+            case DOUBLE -> isExactNumber(source) || source.kind() == TypeKind.REAL;
+            default -> false;
+        };
+        if (acceptsAllValues || LosslessCasts.isLossless(cast)) {
+            return FailureMode.NEVER;
+        } else if (isUnmodified && isDateOrTimestamp(source) && isDateOrTimestamp(cast.type())) {
+            return FailureMode.AT_RANGE_LIMITS;
+        }
+        return PARSED_KINDS.contains(source.kind())
+                        && !PARSED_KINDS.contains(cast.type().kind())
+                ? FailureMode.ON_ORDINARY_INPUT
+                : FailureMode.ON_UNUSUAL_INPUT;
+    }
 
     public static ScalarFunction createFunction(SqlType from, SqlType to, CastContext context) {
         boolean usesTimeZone = (from.kind() == TypeKind.TIMESTAMPTZ) != (to.kind() == TypeKind.TIMESTAMPTZ);
@@ -93,7 +118,7 @@ public final class CastFunctions {
         return type.getVectorKind() == VectorKind.DOUBLE;
     }
 
-    private static boolean isDateOrTimestamp(SqlType type) {
+    static boolean isDateOrTimestamp(SqlType type) {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
     }
 }

@@ -35,9 +35,11 @@ final class DateTimeFunctions {
         defineFields(registry);
         defineConstructors(registry);
         registry.define("timezone(T, timestamptz) -> timestamp for T in text, interval")
+                .withFailureRule(FailureRule.TIME_UNIT)
                 .withJava(call -> DateTimes.convertUtcToLocal(
                         call.getLong(1), parseZone(call, 0).resolveZone(call.getLong(1))));
         registry.define("timezone(T, timestamp) -> timestamptz for T in text, interval")
+                .withFailureRule(FailureRule.TIME_UNIT)
                 .withJava(call -> parseZone(call, 0).convertLocalToUtc(call.getLong(1)));
         registry.define("age(T, T) -> interval" + TIMESTAMPS)
                 .withTimeZone()
@@ -47,9 +49,11 @@ final class DateTimeFunctions {
                 .withJava(call -> Intervals.computeAge(
                         getLocalNow(call) - Intervals.getTimeOfDay(getLocalNow(call)), call.getLocalTimestamp(0)));
         registry.define("isfinite(date) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("isfinite({0})")
                 .withJava(call -> !DateTimes.isInfiniteDate(call.getLong(0)));
         registry.define("isfinite(T) -> bool" + TIMESTAMPS)
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("isfinite({0})")
                 .withJava(call -> !DateTimes.isInfiniteTimestamp(call.getLong(0)));
         registry.define("justify_hours(interval) -> interval")
@@ -63,9 +67,11 @@ final class DateTimeFunctions {
                 .withTimeZone()
                 .withJava(DateTimeFormatting::formatValue);
         registry.define("to_date(text, text) -> date")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone())
                         .computeDate());
         registry.define("to_timestamp(text, text) -> timestamptz")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withSession()
                 .withJava(call -> DateTimeParsing.parseFields(call.getText(0), call.getText(1), call.getTimeZone())
                         .computeTimestamp());
@@ -102,6 +108,7 @@ final class DateTimeFunctions {
 
     private static void defineFields(Registry registry) {
         registry.define("extract(text, T) -> numeric" + EXTRACTABLE_TYPES)
+                .withFailureRule(FailureRule.TIME_UNIT)
                 .withTimeZone()
                 .withResultType(site -> DateTimeField.findField(site.findText(0))
                         .map(field -> SqlType.createNumeric(
@@ -111,6 +118,7 @@ final class DateTimeFunctions {
                 .withSqlRule(DateTimeFunctions::findExtractTemplate)
                 .withJava(call -> extractField(call, call.getType(1).kind()));
         registry.define("date_part(text, T) -> float8" + EXTRACTABLE_TYPES)
+                .withFailureRule(FailureRule.TIME_UNIT)
                 .withTimeZone()
                 .withSqlRule(site -> DateTimeField.findField(site.findText(0))
                                 .filter(field -> field != DateTimeField.EPOCH)
@@ -119,6 +127,7 @@ final class DateTimeFunctions {
                         : null)
                 .withJava(DateTimeFunctions::computeDatePart);
         registry.define("date_trunc(text, T) -> T" + TIMESTAMPS)
+                .withFailureRule(FailureRule.TIME_UNIT)
                 .withTimeZone()
                 .withSqlRule(site -> DateTimeField.findField(site.findText(0))
                         .filter(field ->
@@ -149,6 +158,7 @@ final class DateTimeFunctions {
                                 call.getInt(4, 0) * MICROS_PER_HOUR + call.getInt(5, 0) * MICROS_PER_MINUTE,
                                 call.size() > 6 ? convertSeconds(call.getDouble(6)) : 0)));
         registry.define("to_timestamp(float8) -> timestamptz")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call -> Double.isInfinite(call.getDouble(0))
                         ? (long) Math.signum(call.getDouble(0)) * DateTimes.INFINITE_TIMESTAMP
                         : DateTimes.checkTimestamp(convertSeconds(call.getDouble(0))));

@@ -53,6 +53,7 @@ final class DateTimeOperators {
                     guardLowerBound("{0} + {1}", resultType),
                     (call, point, interval) -> addInterval(call, point, call.getInterval(interval)));
             registry.define("-(" + type + ", interval) -> " + resultType)
+                    .withFailureRule(FailureRule.TIME_SHIFT)
                     .withTimeZone()
                     .withSql(guardLowerBound("{0} - {1}", resultType))
                     .withJava(call -> addInterval(call, 0, Intervals.negateInterval(call.getInterval(1))));
@@ -90,11 +91,14 @@ final class DateTimeOperators {
             String result,
             @Nullable String template,
             CommutativeForm form) {
+        FailureRule rule = symbol.equals("+") ? FailureRule.TIME_SHIFT : FailureRule.FALLIBLE;
         registry.define(symbol + "(" + first + ", " + second + ") -> " + result)
+                .withFailureRule(rule)
                 .withTimeZone()
                 .withSqlRule(_ -> template)
                 .withJava(call -> form.compute(call, 0, 1));
         registry.define(symbol + "(" + second + ", " + first + ") -> " + result)
+                .withFailureRule(rule)
                 .withTimeZone()
                 .withSqlRule(_ -> template)
                 .withJava(call -> form.compute(call, 1, 0));
@@ -120,12 +124,14 @@ final class DateTimeOperators {
                 null,
                 (call, interval, factor) ->
                         Intervals.scaleInterval(call.getInterval(interval), field -> field * call.getDouble(factor)));
-        registry.define("/(interval, float8) -> interval").withJava(call -> {
-            if (call.getDouble(1) == 0) {
-                throw Results.createDivisionByZero();
-            }
-            return Intervals.scaleInterval(call.getInterval(0), field -> field / call.getDouble(1));
-        });
+        registry.define("/(interval, float8) -> interval")
+                .withFailureRule(FailureRule.DIVISION)
+                .withJava(call -> {
+                    if (call.getDouble(1) == 0) {
+                        throw Results.createDivisionByZero();
+                    }
+                    return Intervals.scaleInterval(call.getInterval(0), field -> field / call.getDouble(1));
+                });
     }
 
     private static long addDays(long date, long days) {

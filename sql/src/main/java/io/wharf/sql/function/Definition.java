@@ -63,6 +63,7 @@ final class Definition {
     private @Nullable Function<CallSite, SqlType> resultTypeRule;
     private TemplateRule templateRule = site -> null;
     private @Nullable JavaForm javaForm;
+    private Function<CallSite, FailureRule> failureRules = site -> FailureRule.FALLIBLE;
     private Function<CallSite, List<AggregateForm.Part>> partsRule = site -> List.of();
 
     private Definition(String key) {
@@ -101,6 +102,15 @@ final class Definition {
     /** Declares that the function is also called on NULL arguments. */
     Definition withNullArguments() {
         strict = false;
+        return this;
+    }
+
+    Definition withFailureRule(FailureRule rule) {
+        return withFailureRules(site -> rule);
+    }
+
+    Definition withFailureRules(Function<CallSite, FailureRule> rules) {
+        failureRules = rules;
         return this;
     }
 
@@ -155,7 +165,14 @@ final class Definition {
         Volatility volatility = readsTimeZone ? Volatility.STABLE : this.volatility;
         if (form == null) {
             return new ScalarFunction(
-                    name, types, resultType, volatility, strict, templateRule.findTemplate(site), null);
+                    name,
+                    types,
+                    resultType,
+                    volatility,
+                    strict,
+                    templateRule.findTemplate(site),
+                    null,
+                    failureRules.apply(site));
         }
         boolean isUnconstrained =
                 NumericTypes.isUnconstrained(resultType) || types.stream().anyMatch(NumericTypes::isUnconstrained);
@@ -183,6 +200,7 @@ final class Definition {
                 volatility,
                 strict,
                 isUnconstrained ? null : templateRule.findTemplate(site),
-                implementation);
+                implementation,
+                failureRules.apply(site));
     }
 }

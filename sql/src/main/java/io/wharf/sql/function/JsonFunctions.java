@@ -32,6 +32,7 @@ final class JsonFunctions {
         }
         registry.define("array_to_json(anyarray) -> json").withTimeZone().withJava(call -> convertArgument(call, 0));
         registry.define("wharf_row_to_json(any...) -> json")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withTimeZone()
                 .withNullArguments()
                 .withJava(JsonFunctions::convertRow);
@@ -87,6 +88,7 @@ final class JsonFunctions {
                         IntStream.range(1, call.size()).mapToObj(call::getText).toList()));
         registry.define(type + "_typeof(" + type + ") -> text").withJava(call -> JsonText.getTypeName(call.getText(0)));
         registry.define(type + "_array_length(" + type + ") -> int4")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call ->
                         JsonValues.listChildren(call.getText(0), "array").size());
     }
@@ -99,9 +101,11 @@ final class JsonFunctions {
     private void defineAccessor(
             Registry registry, String jsonName, String textName, String parameter, Definition.JavaForm accessor) {
         String parameters = "(" + type + ", " + parameter + ") -> ";
+        FailureRule rule = type.equals("jsonb") ? FailureRule.LEAKPROOF : FailureRule.FALLIBLE;
         Definition.JavaForm checkedAccessor = addEscapeCheck(accessor);
-        registry.define(jsonName + parameters + type).withJava(checkedAccessor);
+        registry.define(jsonName + parameters + type).withFailureRule(rule).withJava(checkedAccessor);
         registry.define(textName + parameters + "text")
+                .withFailureRule(rule)
                 .withJava(call -> JsonValues.convertToText((String) checkedAccessor.compute(call)));
     }
 

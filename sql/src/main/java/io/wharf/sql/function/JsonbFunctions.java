@@ -30,14 +30,19 @@ public final class JsonbFunctions {
 
     static void defineAll(Registry registry) {
         registry.define("@>(jsonb, jsonb) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> containsDocument(call.getText(0), call.getText(1)));
         registry.define("<@(jsonb, jsonb) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> containsDocument(call.getText(1), call.getText(0)));
         registry.define("?, jsonb_exists(jsonb, text) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> listKeys(call.getText(0)).contains(call.getText(1)));
         registry.define("?|(jsonb, text[]) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> !Collections.disjoint(listKeys(call.getText(0)), listNames(call.getValue(1))));
         registry.define("?&(jsonb, text[]) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> listKeys(call.getText(0)).containsAll(listNames(call.getValue(1))));
         registry.define("||(jsonb, jsonb) -> jsonb")
                 .withJava(call ->
@@ -46,6 +51,7 @@ public final class JsonbFunctions {
                 .withJava(call -> JsonValues.findPath(
                         call.getText(0), List.of(call.getValue(1).toString())));
         registry.define("wharf_jsonb_equality_key(jsonb) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> stripTrailingZeros(call.getText(0)));
         registry.define("jsonb_pretty(jsonb) -> text").withJava(call -> indentJson(call.getText(0), "\n"));
         defineEdit(

@@ -34,6 +34,7 @@ final class LikeFunctions {
     private static void defineLike(
             Registry registry, String symbol, String keywords, boolean ignoresCase, boolean expectsMatch) {
         registry.define(symbol + "(T, text) -> bool for T in text, bpchar")
+                .withFailureRule(FailureRule.LIKE_PATTERN)
                 .withSqlRule(site -> {
                     int length = site.getType(0).precision();
                     String template = (length == SqlType.UNSPECIFIED ? "{0} " : "rpad({0}, " + length + ", ' ') ")

@@ -39,6 +39,7 @@ final class MathFunctions {
                         : Math.absExact(Math.multiplyExact(
                                 call.getLong(0) / computeGcd(call.getLong(0), call.getLong(1)), call.getLong(1))));
         registry.define("div(numeric, numeric) -> numeric")
+                .withFailureRule(FailureRule.DIVISION)
                 .withJava(call -> call.getDecimal(0)
                         .divide(ArithmeticOperators.checkDivisor(call.getDecimal(1)), 0, RoundingMode.DOWN));
         registry.define("factorial(int8) -> numeric").withJava(call -> computeFactorial(call.getLong(0)));
@@ -53,6 +54,7 @@ final class MathFunctions {
                 .withJava(MathFunctions::computeBucket);
         registry.define("width_bucket(anyelement, anyarray) -> int4").withJava(MathFunctions::searchBucket);
         registry.define("random() -> float8")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withVolatility(Volatility.VOLATILE)
                 .withSql("random()")
                 .withJava(_ -> ThreadLocalRandom.current().nextDouble());
@@ -113,12 +115,15 @@ final class MathFunctions {
 
     private static void definePowers(Registry registry) {
         defineFloat(registry, "sqrt, |/", value -> Math.sqrt(NumericMath.checkRadicand(value)))
+                .withFailureRule(FailureRule.PARTIAL)
                 .withSql("sqrt({0})");
         defineFloat(registry, "cbrt, ||/", CMathLibrary.linkUnaryFunction("cbrt"))
                 .withSql("cbrt({0})");
         defineFloat(registry, "ln", value -> LOG.applyAsDouble(NumericMath.checkLogarithmArgument(value)))
+                .withFailureRule(FailureRule.PARTIAL)
                 .withSql("ln({0})");
         defineFloat(registry, "log, log10", value -> LOG10.applyAsDouble(NumericMath.checkLogarithmArgument(value)))
+                .withFailureRule(FailureRule.PARTIAL)
                 .withSql("log10({0})");
         defineFloat(
                         registry,
@@ -128,13 +133,18 @@ final class MathFunctions {
                 .withSql("exp({0})", "abs({0}) > 700");
         registry.define("power, pow, ^(float8, float8) -> float8")
                 .withJava(call -> computePower(call.getDouble(0), call.getDouble(1)));
-        registry.define("sqrt(numeric) -> numeric").withJava(call -> NumericMath.computeSquareRoot(call.getDecimal(0)));
+        registry.define("sqrt(numeric) -> numeric")
+                .withFailureRule(FailureRule.PARTIAL)
+                .withJava(call -> NumericMath.computeSquareRoot(call.getDecimal(0)));
         registry.define("exp(numeric) -> numeric").withJava(call -> NumericMath.computeExponential(call.getDecimal(0)));
         registry.define("ln(numeric) -> numeric")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call -> NumericMath.computeNaturalLogarithm(call.getDecimal(0)));
         registry.define("log, log10(numeric) -> numeric")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call -> NumericMath.computeLogarithm(BigDecimal.TEN, call.getDecimal(0)));
         registry.define("log(numeric, numeric) -> numeric")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call -> NumericMath.computeLogarithm(call.getDecimal(0), call.getDecimal(1)));
         registry.define("power, pow, ^(numeric, numeric) -> numeric")
                 .withJava(call -> NumericMath.computePower(call.getDecimal(0), call.getDecimal(1)));

@@ -59,6 +59,7 @@ final class NumberFormatting {
                         call.getType(0).kind(),
                         NumberPattern.parsePattern(call.getText(1))));
         registry.define("to_number(text, text) -> numeric")
+                .withFailureRule(FailureRule.PARTIAL)
                 .withJava(call -> call.getText(1).isEmpty()
                         ? null
                         : NumberParsing.parseNumber(call.getText(0), NumberPattern.parsePattern(call.getText(1))));

@@ -71,6 +71,10 @@ final class RegexFunctions {
 
     private static void defineOperator(Registry registry, String symbol, String flags, boolean expectsMatch) {
         registry.define(symbol + "(T, text) -> bool for T in text, bpchar")
+                // Only a valid constant pattern has a template.
+                .withFailureRules(site -> findMatchTemplate(site, flags, expectsMatch) == null
+                        ? FailureRule.FALLIBLE
+                        : FailureRule.LEAKPROOF)
                 .withSqlRule(site -> findMatchTemplate(site, flags, expectsMatch))
                 .withJava(call -> createMatcher(call, flags).hasMatch() == expectsMatch);
     }

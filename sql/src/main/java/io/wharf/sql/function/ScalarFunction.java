@@ -26,7 +26,20 @@ public record ScalarFunction(
         Volatility volatility,
         boolean strict,
         @Nullable String sqlTemplate,
-        @Nullable ScalarImplementation implementation) {
+        @Nullable ScalarImplementation implementation,
+        FailureRule failureRule) {
+    /** Creates a function that {@linkplain FailureRule#FALLIBLE can fail}. */
+    public ScalarFunction(
+            String name,
+            List<SqlType> argumentTypes,
+            SqlType resultType,
+            Volatility volatility,
+            boolean strict,
+            @Nullable String sqlTemplate,
+            @Nullable ScalarImplementation implementation) {
+        this(name, argumentTypes, resultType, volatility, strict, sqlTemplate, implementation, FailureRule.FALLIBLE);
+    }
+
     /** Calls {@code implementation}, which must be present, unless the function is strict and an argument is NULL. */
     public @Nullable Object applyFunction(@Nullable Object[] arguments, SessionContext session) {
         for (int index = 0; strict && index < arguments.length; index++) {

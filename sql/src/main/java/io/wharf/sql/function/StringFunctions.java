@@ -25,6 +25,7 @@ final class StringFunctions {
         defineSubstrings(registry);
         defineEdits(registry);
         registry.define("||(text, text) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("{0} || {1}")
                 .withJava(call -> call.getText(0) + call.getText(1));
         registry.define("||(anynonarray, text) -> text", "||(text, anynonarray) -> text")
@@ -41,9 +42,11 @@ final class StringFunctions {
                 .withNullArguments()
                 .withJava(call -> call.findValue(0) == null ? null : joinArguments(call, call.getText(0), 1));
         registry.define("lower(text) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("lower({0})")
                 .withJava(call -> convertToLowerCase(call.getText(0)));
         registry.define("upper(text) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("upper({0})", "contains({0}, chr(223))")
                 .withJava(call -> mapCodePoints(call.getText(0), Character::toUpperCase));
         registry.define("initcap(text) -> text").withJava(call -> capitalizeWords(call.getText(0)));
@@ -95,9 +98,11 @@ final class StringFunctions {
 
     private static void defineMeasures(Registry registry) {
         registry.define("length, char_length, character_length(text) -> int4")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("length({0})")
                 .withJava(call -> countCodePoints(call.getText(0)));
         registry.define("octet_length(T) -> int4 for T in text, bpchar")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> call.formatValue(0).getBytes(StandardCharsets.UTF_8).length);
         registry.define("wharf_trim_bpchar(T) -> bpchar for T in text, bpchar")
                 .withSql("rtrim({0}, ' ')")
@@ -113,34 +118,40 @@ final class StringFunctions {
         registry.define("bit_length(text) -> int4")
                 .withJava(call -> (long) Byte.SIZE * call.getText(0).getBytes(StandardCharsets.UTF_8).length);
         registry.define("position, strpos(text, text) -> int4")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("strpos({0}, {1})")
                 .withJava(call -> {
                     int index = TextSearch.findSubstring(call.getText(0), call.getText(1), 0);
                     return index < 0 ? 0 : call.getText(0).codePointCount(0, index) + 1;
                 });
         registry.define("starts_with, ^@(text, text) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("starts_with({0}, {1})")
                 .withJava(call -> call.getText(0).startsWith(call.getText(1)));
     }
 
     private static void defineSubstrings(Registry registry) {
         registry.define("substring, substr(text, int4, int4?) -> text")
+                .withFailureRule(FailureRule.POSITIVE_INTEGERS)
                 .withSqlRule(site -> Definition.guardTemplate(
                         "substring({*})", site.argumentTypes().size() == 2 ? "{1} < 1" : "{1} < 1 OR {2} < 0"))
                 .withJava(call -> sliceText(call.getText(0), call.getLong(1) - 1, computeSubstringEnd(call)));
         registry.define("left(text, int4) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("left({0}, {1})", "{1} < 0")
                 .withJava(call -> sliceText(
                         call.getText(0),
                         0,
                         call.getLong(1) + (call.getLong(1) < 0 ? countCodePoints(call.getText(0)) : 0)));
         registry.define("right(text, int4) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("right({0}, {1})", "{1} < 0")
                 .withJava(call -> sliceText(
                         call.getText(0),
                         (call.getLong(1) < 0 ? 0 : countCodePoints(call.getText(0))) - call.getLong(1),
                         Long.MAX_VALUE));
         registry.define("split_part(text, text, int4) -> text")
+                .withFailureRule(FailureRule.POSITIVE_INTEGERS)
                 .withSql(
                         "split_part({0}, {1}, {2})", "{2} < 1 OR {1} = '' OR {0} IS NULL OR {1} IS NULL OR {2} IS NULL")
                 .withJava(StringFunctions::selectField);
@@ -187,6 +198,7 @@ final class StringFunctions {
     private static void defineTrim(
             Registry registry, String name, String nativeName, boolean trimsStart, boolean trimsEnd) {
         registry.define(name + "(text, text?) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSqlRule(site -> nativeName + (site.argumentTypes().size() == 1 ? "({0}, ' ')" : "({0}, {1})"))
                 .withJava(call -> trimText(call.getText(0), call.getText(1, " "), trimsStart, trimsEnd));
     }

@@ -108,6 +108,7 @@ final class SystemFunctions {
 
     private static void defineExtreme(Registry registry, String name, int direction) {
         registry.define(name + "(anyelement...) -> anyelement")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withNullArguments()
                 // DuckDB compares these intervals field by field, and jsonb as text.
                 .withSqlRule(site -> Set.of(TypeKind.INTERVAL, TypeKind.JSONB)

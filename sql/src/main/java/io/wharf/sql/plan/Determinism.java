@@ -134,6 +134,7 @@ public final class Determinism {
     private static boolean hasTotalOrder(Plan plan, Collection<Symbol> symbols) {
         return switch (plan) {
             case Plan.Project project -> hasTotalOrder(project.input(), Plans.getReferencedSymbols(project));
+            case Plan.SecurityBarrier barrier -> hasTotalOrder(barrier.input(), symbols);
             case Plan.Sort sort ->
                 sort.keys().stream().map(SortKey::symbol).toList().containsAll(symbols)
                         || identifiesRow(sort.input(), List.of(), sort.keys());

@@ -2,7 +2,6 @@ package io.wharf.sql.plan;
 
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
 import io.wharf.sql.function.Volatility;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,24 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Expressions {
     public static final Expression TRUE = new Expression.Constant(SqlType.BOOLEAN, true);
     public static final Expression FALSE = new Expression.Constant(SqlType.BOOLEAN, false);
-
-    private static final Set<String> PARTIAL_FUNCTIONS = Set.of(
-            "/",
-            "%",
-            "mod",
-            "div",
-            "sqrt",
-            "ln",
-            "log",
-            "log10",
-            "to_date",
-            "to_timestamp",
-            "to_number",
-            "jsonb_array_length",
-            "json_array_length",
-            "wharf_row_to_json");
-    private static final Set<TypeKind> PARSED_KINDS =
-            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.JSON, TypeKind.JSONB);
 
     private Expressions() {}
 
@@ -159,21 +140,36 @@ public final class Expressions {
         return false;
     }
 
-    /**
-     * Returns whether {@code expression} has a division or a conversion that rejects ordinary values, which users guard
-     * with a preceding condition. Overflow does not count.
-     */
-    public static boolean mayRejectInput(Expression expression) {
-        return anyMatch(expression, node -> switch (node) {
-            case Expression.Call call ->
-                PARTIAL_FUNCTIONS.contains(call.function().name())
-                        && !(call.arguments().getLast() instanceof Expression.Constant(var _, Number divisor)
-                                && divisor.doubleValue() != 0);
-            case Expression.Cast cast ->
-                PARSED_KINDS.contains(cast.operand().type().kind())
-                        && !PARSED_KINDS.contains(cast.type().kind());
-            default -> false;
-        });
+    /** Returns the {@code body} of a {@link Expression.Let} with {@code value} in place of its references. */
+    public static Expression replaceLetValue(Expression body, Expression value) {
+        return switch (body) {
+            case Expression.LetValue _ -> value;
+            case Expression.Let inner -> new Expression.Let(replaceLetValue(inner.value(), value), inner.body());
+            default -> mapOperands(body, operand -> replaceLetValue(operand, value));
+        };
+    }
+
+    /** Counts the nodes of {@code expression} outside its subqueries. */
+    public static long countNodes(Expression expression) {
+        return 1
+                + getOperands(expression).stream()
+                        .mapToLong(Expressions::countNodes)
+                        .sum();
+    }
+
+    /** Returns whether {@code expression} {@linkplain #isRepeatable is repeatable} and reads only outputs of {@code plan}. */
+    public static boolean isLocalTo(Expression expression, Plan plan) {
+        return isRepeatable(expression) && plan.outputs().containsAll(getReferencedSymbols(expression));
+    }
+
+    /** Returns {@code result} where {@code condition} is TRUE, and {@code otherwise} elsewhere. */
+    public static Expression createCase(Expression condition, Expression result, Expression otherwise) {
+        return new Expression.Case(result.type(), List.of(new Expression.When(condition, result)), otherwise);
+    }
+
+    /** Returns {@code value} where {@code guard} is TRUE, and NULL elsewhere. */
+    public static Expression guardValue(Expression value, Expression guard) {
+        return guard.equals(TRUE) ? value : createCase(guard, value, new Expression.Constant(value.type(), null));
     }
 
     /** Returns whether evaluating {@code expression} twice is cheap and yields the same value. */

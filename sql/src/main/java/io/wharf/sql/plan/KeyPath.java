@@ -114,12 +114,8 @@ public record KeyPath(Plan plan, List<Expression> keys, List<Expression> conjunc
     public List<KeyPath> listInputs() {
         return switch (plan) {
             case Plan.Filter filter -> List.of(new KeyPath(filter.input(), keys, addConjuncts(filter.condition())));
-            case Plan.Project project -> {
-                Map<Symbol, Expression> definitions = new HashMap<>();
-                project.assignments()
-                        .forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
-                yield substituteKeys(project.input(), definitions);
-            }
+            case Plan.SecurityBarrier barrier -> List.of(new KeyPath(barrier.input(), keys, List.of()));
+            case Plan.Project project -> substituteKeys(project.input(), project.indexDefinitions());
             case Plan.Sort sort -> List.of(new KeyPath(sort.input(), keys, List.of()));
             case Plan.Aggregate aggregate
             when aggregate.groupingSets().size() == 1 -> followGroups(aggregate.input(), List.of(aggregate.keys()));

@@ -4,7 +4,9 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,12 @@ public sealed interface Plan {
 
     record Filter(Plan input, Expression condition) implements PassThrough {}
 
+    /**
+     * Hides the rows that {@code input} reads but does not return. An expression above this node is evaluated on such a row only if
+     * it {@linkplain Fallibility#isLeakproof is leakproof}, or if its errors are discarded.
+     */
+    record SecurityBarrier(Plan input) implements PassThrough {}
+
     record Assignment(Symbol symbol, Expression expression) {}
 
     /** An assignment may pass an input symbol on under the same symbol. */
@@ -89,6 +97,12 @@ public sealed interface Plan {
         @Override
         public List<Symbol> outputs() {
             return assignments.stream().map(Assignment::symbol).toList();
+        }
+
+        public Map<Symbol, Expression> indexDefinitions() {
+            Map<Symbol, Expression> definitions = new HashMap<>();
+            assignments.forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
+            return definitions;
         }
     }
 

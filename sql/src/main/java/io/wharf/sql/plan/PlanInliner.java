@@ -3,7 +3,6 @@ package io.wharf.sql.plan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Moves subplans to where their values are used, so that a {@link KeyPath} finds them. */
 public final class PlanInliner {
@@ -25,20 +24,10 @@ public final class PlanInliner {
             body = Plans.rewrite(
                     body,
                     part -> part instanceof Plan.CommonTableScan scan && scan.id() == table.id()
-                            ? renameOutputs(table.query(), scan.outputs())
+                            ? Plans.renameOutputs(table.query(), scan.outputs())
                             : part);
         }
         return body;
-    }
-
-    private static Plan renameOutputs(Plan plan, List<Symbol> outputs) {
-        return new Plan.Project(
-                plan,
-                IntStream.range(0, outputs.size())
-                        .mapToObj(index -> new Plan.Assignment(
-                                outputs.get(index),
-                                new Expression.Column(plan.outputs().get(index))))
-                        .toList());
     }
 
     private static Plan inlineSingleRow(Plan node) {
@@ -74,8 +63,8 @@ public final class PlanInliner {
     }
 
     private static boolean isSingleRow(Plan plan) {
-        return plan instanceof Plan.Project project
-                ? isSingleRow(project.input())
+        return (plan instanceof Plan.Project || plan instanceof Plan.SecurityBarrier)
+                ? isSingleRow(Plans.getInputs(plan).getFirst())
                 : plan instanceof Plan.Aggregate && Plans.hasAtMostOneRow(plan);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class Plans {
             case Plan.TableScan _, Plan.InputRelation _, Plan.Values _, Plan.TableFunction _, Plan.CommonTableScan _ ->
                 plan;
             case Plan.Filter filter -> new Plan.Filter(mapper.apply(filter.input()), filter.condition());
+            case Plan.SecurityBarrier barrier -> new Plan.SecurityBarrier(mapper.apply(barrier.input()));
             case Plan.Project project -> new Plan.Project(mapper.apply(project.input()), project.assignments());
             case Plan.Join join ->
                 new Plan.Join(
@@ -83,6 +85,7 @@ public final class Plans {
             case Plan.TableScan _,
                     Plan.InputRelation _,
                     Plan.CommonTableScan _,
+                    Plan.SecurityBarrier _,
                     Plan.Aggregate _,
                     Plan.Sort _,
                     Plan.DistinctOn _,
@@ -189,6 +192,7 @@ public final class Plans {
     public static boolean hasAtMostOneRow(Plan query) {
         return switch (query) {
             case Plan.Project project -> hasAtMostOneRow(project.input());
+            case Plan.SecurityBarrier barrier -> hasAtMostOneRow(barrier.input());
             case Plan.Values values -> values.rows().size() <= 1;
             case Plan.Aggregate aggregate ->
                 aggregate.keys().isEmpty() && aggregate.groupingSets().size() <= 1;
@@ -259,6 +263,17 @@ public final class Plans {
     /** Returns {@code plan} with exactly {@code outputs}, all of which it produces. */
     public static Plan selectOutputs(Plan plan, List<Symbol> outputs) {
         return plan.outputs().equals(outputs) ? plan : new Plan.Project(plan, passSymbols(outputs));
+    }
+
+    /** Returns the rows of {@code plan} under the symbols {@code outputs}. */
+    public static Plan renameOutputs(Plan plan, List<Symbol> outputs) {
+        return new Plan.Project(
+                plan,
+                IntStream.range(0, outputs.size())
+                        .mapToObj(index -> new Plan.Assignment(
+                                outputs.get(index),
+                                new Expression.Column(plan.outputs().get(index))))
+                        .toList());
     }
 
     /** Returns a plan with the outputs of {@code plan}, followed by those of {@code assignments}. */

@@ -10,14 +10,14 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.vector.JsonbMembers;
 import io.wharf.executor.vector.Vectors;
-import io.wharf.optimizer.rewrite.LenientConditions;
-import io.wharf.optimizer.rewrite.LosslessCasts;
+import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expression.Call;
 import io.wharf.sql.plan.Expression.Cast;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -66,6 +66,19 @@ public final class Evaluator {
         };
     }
 
+    /** As {@link #evaluateScalar}, before any row is known to need the value. If an outer value fails, the general executor decides whether one does. */
+    public static @Nullable Object evaluateInAdvance(Expression expression, Execution execution) {
+        try {
+            return evaluateScalar(expression, execution);
+        } catch (WharfException failure) {
+            if (failure.getSqlState().isDataException()
+                    && !Expressions.getReferencedSymbols(expression).isEmpty()) {
+                throw new FallbackException("an expression of outer columns fails before a row needs it");
+            }
+            throw failure;
+        }
+    }
+
     /** Returns the ascending indexes of the rows for which {@code condition} is TRUE. */
     public static IntArrayList findMatches(Expression condition, Rows rows, Execution execution) {
         Membership membership = rows.getRowCount() == 0 ? null : Membership.findMembership(condition);
@@ -109,7 +122,7 @@ public final class Evaluator {
                         evaluate(comparison.right(), rows, execution));
             case Cast cast -> evaluateCast(cast, evaluate(cast.operand(), rows, execution), execution);
             case Call call ->
-                LenientConditions.isLenient(call)
+                ErrorCapture.isRelaxedCondition(call)
                         ? evaluateLeniently(call.arguments().getFirst(), rows, execution)
                         : evaluateCall(call, rows, execution);
             case Expression.And and -> Conditionals.evaluateConnective(and.operands(), false, rows, execution);

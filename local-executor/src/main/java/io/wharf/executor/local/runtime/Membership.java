@@ -188,7 +188,7 @@ public record Membership(Expression source, List<Expression> operands, boolean n
     private static RowBatch evaluateTuple(List<Expression> items, Execution execution) {
         List<ColumnVector> columns = new ArrayList<>(items.size());
         for (Expression item : items) {
-            columns.add(Vectors.createSingleton(item.type(), Evaluator.evaluateScalar(item, execution)));
+            columns.add(Vectors.createSingleton(item.type(), Evaluator.evaluateInAdvance(item, execution)));
         }
         return new RowBatch(columns, 1);
     }
@@ -213,7 +213,7 @@ public record Membership(Expression source, List<Expression> operands, boolean n
                     .toList();
         }
         Expression array = ((Expression.ArrayComparison) source).array();
-        if (Evaluator.evaluateScalar(array, execution) instanceof List<?> elements) {
+        if (Evaluator.evaluateInAdvance(array, execution) instanceof List<?> elements) {
             return List.of(new RowBatch(
                     List.of(ColumnVector.of(Objects.requireNonNull(array.type().elementType()), elements)),
                     elements.size()));

@@ -13,9 +13,9 @@ import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.vector.Vectors;
+import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.optimizer.pruning.ColumnComparison;
 import io.wharf.optimizer.rewrite.JsonbEquality;
-import io.wharf.optimizer.rewrite.LenientConditions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.JsonbFunctions;
 import io.wharf.sql.function.ScalarFunction;
@@ -63,7 +63,7 @@ record ProbeFinder(Plan.TableScan scan) {
                         .findFirst()
                         .orElse(null);
             case Expression.Call call
-            when LenientConditions.isLenient(call) -> findUnionSource(new Expression.Or(call.arguments()));
+            when ErrorCapture.isRelaxedCondition(call) -> findUnionSource(new Expression.Or(call.arguments()));
             case Expression.Call(var function, var arguments)
             when function.name().equals("@>") -> findContainmentSource(arguments.getFirst(), arguments.getLast());
             case Expression.Call(var function, var arguments)
@@ -87,7 +87,8 @@ record ProbeFinder(Plan.TableScan scan) {
         return findKeySource(
                 List.of(comparison.operand()),
                 execution -> new RowBatch(
-                        List.of(Vectors.createSingleton(value.type(), Evaluator.evaluateScalar(value, execution))), 1));
+                        List.of(Vectors.createSingleton(value.type(), Evaluator.evaluateInAdvance(value, execution))),
+                        1));
     }
 
     /** Searches for those of {@code operands} that are columns, or else for the first if it is a function of one. */
@@ -123,7 +124,7 @@ record ProbeFinder(Plan.TableScan scan) {
         boolean isMinimum = comparison.operator() == ComparisonOperator.GREATER
                 || comparison.operator() == ComparisonOperator.GREATER_OR_EQUAL;
         return execution -> {
-            Object bound = Evaluator.evaluateScalar(comparison.value(), execution);
+            Object bound = Evaluator.evaluateInAdvance(comparison.value(), execution);
             return bound == null
                     ? null
                     : new IndexProbe.Range(
@@ -157,7 +158,7 @@ record ProbeFinder(Plan.TableScan scan) {
         ScalarFunction accessor = FunctionCatalog.resolveOperator("->", List.of(SqlType.JSONB, SqlType.TEXT));
         return execution -> {
             List<IndexProbe> probes = new ArrayList<>();
-            String json = Evaluator.evaluateScalar(part, execution) instanceof String value ? value : "{}";
+            String json = Evaluator.evaluateInAdvance(part, execution) instanceof String value ? value : "{}";
             for (Map.Entry<List<String>, String> scalar :
                     Iterables.limit(JsonbFunctions.listScalarMembers(json).entrySet(), MAX_PROBED_MEMBER_COUNT)) {
                 Expression member = container;
@@ -185,7 +186,7 @@ record ProbeFinder(Plan.TableScan scan) {
             return null;
         }
         return execution -> {
-            String text = Evaluator.evaluateScalar(pattern, execution) instanceof String value ? value : "";
+            String text = Evaluator.evaluateInAdvance(pattern, execution) instanceof String value ? value : "";
             String prefix = isLike ? getLiteralPrefix(text) : text;
             return prefix.isEmpty() ? null : new IndexProbe.Range(column, ByteRange.createForPrefix(prefix), null);
         };

@@ -5,8 +5,8 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.optimizer.pruning.ColumnComparison;
-import io.wharf.optimizer.rewrite.LenientConditions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ record RangeFinder(Plan.TableScan scan) {
                 execution -> ColumnRange.createRange(
                         column,
                         comparison.operator(),
-                        Evaluator.evaluateScalar(comparison.value(), execution),
+                        Evaluator.evaluateInAdvance(comparison.value(), execution),
                         comparison.value().type(),
                         execution.getContext().session().getTimeZone()));
     }
@@ -51,7 +51,7 @@ record RangeFinder(Plan.TableScan scan) {
                         .toList();
             case Expression.Or or -> listHulls(Disjunction.splitOperands(scan, or));
             case Expression.Call call
-            when LenientConditions.isLenient(call) -> listImpliedRanges(new Expression.Or(call.arguments()));
+            when ErrorCapture.isRelaxedCondition(call) -> listImpliedRanges(new Expression.Or(call.arguments()));
             default -> {
                 Source exact = findExactRange(condition);
                 yield Stream.ofNullable(exact == null ? TimeBuckets.findImpliedRange(scan, condition) : exact)

@@ -1,8 +1,8 @@
 package io.wharf.executor.local.scan;
 
 import io.wharf.data.ColumnDefinition;
-import io.wharf.optimizer.rewrite.LosslessCasts;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.List;

@@ -102,7 +102,7 @@ final class TimeBuckets {
 
     private static @Nullable ColumnRange bindRange(
             ColumnDefinition column, ColumnComparison comparison, Distance distance, Execution execution) {
-        if (!(Evaluator.evaluateScalar(comparison.value(), execution) instanceof Long value)) {
+        if (!(Evaluator.evaluateInAdvance(comparison.value(), execution) instanceof Long value)) {
             return null;
         }
         long unitMicros = comparison.value().type().kind() == TypeKind.DATE ? DateTimes.MICROS_PER_DAY : 1;

@@ -10,7 +10,7 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.executor.vector.Vectors;
-import io.wharf.optimizer.rewrite.Fallibility;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.longs.LongArrays;

@@ -9,7 +9,7 @@ import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.scan.TableAccess;
 import io.wharf.executor.vector.Vectors;
-import io.wharf.optimizer.rewrite.LenientConditions;
+import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
@@ -79,6 +79,9 @@ record SummaryShape(
         analysis.definedSymbols.addAll(access.getScan().outputs());
         parts.forEach(part -> part.forEach(analysis::collectDefinitions));
         parts.forEach(part -> part.forEach(analysis::visitPart));
+        // An enclosing query supplies only its live symbols.
+        analysis.boundValues.removeIf(
+                value -> !planner.liveSymbols().containsAll(Expressions.getReferencedSymbols(value)));
         if (!analysis.repeatable
                 || Stream.concat(Stream.of(access.getScan()), analysis.scans.stream())
                         .anyMatch(planner::readsRowAddress)) {
@@ -124,9 +127,9 @@ record SummaryShape(
                         cached);
     }
 
-    /** The result of a lenient condition depends on the batch, so a row could be added and never subtracted. */
+    /** The result of a relaxed condition depends on the batch, so a row could be added and never subtracted. */
     private static Step makeStrict(Step step) {
-        return step instanceof Step.Filter(Expression.Call call) && LenientConditions.isLenient(call)
+        return step instanceof Step.Filter(Expression.Call call) && ErrorCapture.isRelaxedCondition(call)
                 ? new Step.Filter(call.arguments().getFirst())
                 : step;
     }
@@ -150,7 +153,7 @@ record SummaryShape(
             values.add(TableDifference.getLineage(dimension.access().getTable(execution)));
         }
         for (Expression value : boundValues) {
-            values.add(Optional.ofNullable(Evaluator.evaluateScalar(value, execution)));
+            values.add(Optional.ofNullable(Evaluator.evaluateInAdvance(value, execution)));
         }
         return values;
     }
@@ -226,7 +229,7 @@ record SummaryShape(
             }
             switch (expression) {
                 case Expression.Call call ->
-                    repeatable &= isRepeatable(call.function()) && !LenientConditions.isLenient(call);
+                    repeatable &= isRepeatable(call.function()) && !ErrorCapture.isRelaxedCondition(call);
                 case Expression.Cast cast -> repeatable &= isRepeatable(cast);
                 default -> {}
             }

@@ -1,9 +1,7 @@
-package io.wharf.optimizer.rewrite;
+package io.wharf.sql.plan;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.executor.vector.Vectors;
-import io.wharf.sql.plan.Expression;
 
 /** Recognizes the casts that keep every value and the order, and never fail. */
 public final class LosslessCasts {
@@ -19,9 +17,9 @@ public final class LosslessCasts {
         SqlType target = cast.type();
         boolean unmodified = target.precision() == SqlType.UNSPECIFIED;
         return switch (target.kind()) {
-            case INTEGER, BIGINT -> Vectors.isInteger(source) && countDigits(source) <= countDigits(target);
+            case INTEGER, BIGINT -> isInteger(source) && countDigits(source) <= countDigits(target);
             case NUMERIC ->
-                (Vectors.isInteger(source) || source.kind() == TypeKind.NUMERIC)
+                (isInteger(source) || source.kind() == TypeKind.NUMERIC)
                         && (target.scale() == SqlType.UNSPECIFIED
                                 || (Math.max(source.scale(), 0) == target.scale()
                                         && countDigits(source) <= target.precision()));
@@ -33,6 +31,10 @@ public final class LosslessCasts {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> unmodified && source.kind() == target.kind();
             default -> false;
         };
+    }
+
+    private static boolean isInteger(SqlType type) {
+        return type.kind() == TypeKind.SMALLINT || type.kind() == TypeKind.INTEGER || type.kind() == TypeKind.BIGINT;
     }
 
     private static int countDigits(SqlType type) {

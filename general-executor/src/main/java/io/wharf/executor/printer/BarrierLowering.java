@@ -1,14 +1,18 @@
-package io.wharf.optimizer.rewrite;
+package io.wharf.executor.printer;
 
 import io.wharf.data.SqlType;
+import io.wharf.optimizer.rewrite.ExposedSymbols;
+import io.wharf.optimizer.rewrite.JoinCondition;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,45 +22,34 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps DuckDB from evaluating a fallible condition on rows that a view, a subquery, a deletion mask or an earlier
- * conjunct removes. Such an error would fail a valid query, and its message could reveal a hidden row.
+ * Keeps DuckDB from moving a condition that can fail below the node where {@link ExpressionPlacement} has left it, or before a deletion
+ * mask or an earlier conjunct. Its error would fail a valid query, and the message could reveal a hidden row.
  *
- * <p>DuckDB moves no condition below a projection if it knows that the condition can fail. But it moves one that
- * only reads a fallible computed column, and reorders conditions that no projection separates. So a barrier is a
- * projection that adds a column {@code zero},
- * and the condition reads its exposed symbols through {@code CASE WHEN zero + zero = 0 THEN symbol END}. All other
+ * <p>DuckDB moves no condition below a projection if it knows that the condition can fail. But it moves one that only reads a
+ * fallible computed column, and reorders conditions that no projection separates. So a barrier is a projection that adds a column
+ * {@code zero}, and the condition reads its exposed symbols through {@code CASE WHEN zero + zero = 0 THEN symbol END}. All other
  * conditions still pass the projection.
  */
-public final class EvaluationBarriers {
-    private static final int FIRST_SYMBOL_ID = 3 << 27;
-
-    /** Bounds the growth of a condition into which nested definitions are substituted. */
-    private static final int MAX_INLINED_NODE_COUNT = 10_000;
-
+final class BarrierLowering {
     private static final Expression ZERO = new Expression.Constant(SqlType.INTEGER, 0L);
     private static final ScalarFunction ADDITION =
             FunctionCatalog.resolveOperator("+", List.of(SqlType.INTEGER, SqlType.INTEGER));
 
-    private final Fallibility fallibility;
-    private final ConditionOrder order;
-    private final boolean guardsRangeKeys;
+    private final ExposedSymbols exposure;
+    private final GuardedConditions conditions;
+    private final SymbolAllocator allocator;
     private final Set<Symbol> usedSymbols = new HashSet<>();
-    private int nextSymbolId = FIRST_SYMBOL_ID;
 
-    private EvaluationBarriers(Plan root, boolean guardsRangeKeys) {
-        this.guardsRangeKeys = guardsRangeKeys;
-        fallibility = new Fallibility(root);
-        order = new ConditionOrder(fallibility);
+    private BarrierLowering(Plan root) {
+        exposure = new ExposedSymbols(root);
+        conditions = new GuardedConditions(exposure);
+        allocator = SymbolAllocator.startAfter(root);
         Plans.forEachNode(root, node -> usedSymbols.addAll(Plans.getReferencedSymbols(node)));
     }
 
-    /**
-     * Returns a plan that equals {@code plan} if no condition in it can fail.
-     *
-     * @param guardsRangeKeys whether the earlier conjuncts of a join also guard an inequality of integers, which makes it slower
-     */
-    public static Plan insertBarriers(Plan plan, boolean guardsRangeKeys) {
-        return new EvaluationBarriers(plan, guardsRangeKeys).rewriteQuery(plan);
+    /** Returns a plan that equals {@code plan} if no condition in it can fail. */
+    static Plan insertBarriers(Plan plan) {
+        return new BarrierLowering(plan).rewriteQuery(plan);
     }
 
     /** As {@link #rewriteNode}, but the result has exactly the outputs of {@code query}. */
@@ -76,41 +69,18 @@ public final class EvaluationBarriers {
                 Plans.mapInputs(plan, readsByPosition ? this::rewriteQuery : this::rewriteNode),
                 this::rewriteSubqueries);
         return switch (node) {
-            case Plan.Filter filter
-            when exposesOutputs(filter.condition(), filter) ->
-                applyConjuncts(filter.input(), order.splitCondition(filter.condition()));
-            case Plan.Filter filter -> pushGuard(filter.input(), filter.condition());
+            case Plan.Filter filter -> rewriteFilter(GuardedConditions.guardOuterValues(filter));
             case Plan.Join join
             when exposesOutputs(join.condition(), join) ->
-                rewriteJoin(join, order.splitCondition(join.condition()), List.of());
+                rewriteJoin(join, conditions.splitCondition(join.condition()), List.of());
             default -> node;
         };
     }
 
-    /**
-     * Filters {@code input} by the infallible {@code condition}, below the projections of its fallible outputs. DuckDB would leave
-     * it above them if it has a function that DuckDB takes as fallible, such as {@code %} or any Java call.
-     */
-    private Plan pushGuard(Plan input, Expression condition) {
-        if (input.outputs().stream().anyMatch(fallibility::hasFallibleDefinition) && isLocalTo(condition, input)) {
-            if (input instanceof Plan.Filter(Plan.Project project, Expression innerCondition)) {
-                return new Plan.Filter(pushGuard(project, condition), innerCondition);
-            } else if (input instanceof Plan.Project project) {
-                Expression inlined = Expressions.replaceColumns(condition, indexDefinitions(project));
-                if (isLocalTo(inlined, project.input())
-                        && Plans.getExpressions(project).stream().allMatch(Expressions::isRepeatable)
-                        && countNodes(inlined) - countNodes(condition) <= MAX_INLINED_NODE_COUNT) {
-                    return new Plan.Project(pushGuard(project.input(), inlined), project.assignments());
-                }
-            }
-        }
-        return new Plan.Filter(input, condition);
-    }
-
-    static Map<Symbol, Expression> indexDefinitions(Plan.Project project) {
-        Map<Symbol, Expression> definitions = new HashMap<>();
-        project.assignments().forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
-        return definitions;
+    private Plan rewriteFilter(Plan.Filter filter) {
+        return exposesOutputs(filter.condition(), filter)
+                ? applyConjuncts(filter.input(), conditions.splitCondition(filter.condition()))
+                : filter;
     }
 
     private Expression rewriteSubqueries(Expression expression) {
@@ -123,7 +93,7 @@ public final class EvaluationBarriers {
 
     /** DuckDB may copy a condition on the operand of IN to the output of its subquery. */
     private Plan protectOutputs(Plan query) {
-        if (query.outputs().stream().noneMatch(fallibility::hasFallibleDefinition)) {
+        if (query.outputs().stream().noneMatch(exposure::hasFallibleDefinition)) {
             return query;
         }
         Map<Symbol, Expression> references = new HashMap<>();
@@ -132,7 +102,7 @@ public final class EvaluationBarriers {
                 barrier,
                 query.outputs().stream()
                         .map(symbol -> new Plan.Assignment(
-                                new Symbol(nextSymbolId++, symbol.type()),
+                                allocator.createSymbol(symbol.type()),
                                 protectExpression(new Expression.Column(symbol), references)))
                         .toList());
     }
@@ -142,24 +112,29 @@ public final class EvaluationBarriers {
         if (conjuncts.stream().noneMatch(conjunct -> exposesOutputs(conjunct, input))) {
             return addFilter(input, conjuncts);
         }
-        return input instanceof Plan.Join join
-                ? rewriteJoin(join, List.of(), conjuncts)
-                : applyInOrder(input, conjuncts);
+        if (!(input instanceof Plan.Join join)) {
+            return applyInOrder(input, conjuncts);
+        }
+        // DuckDB would join a subquery behind a barrier with the cross product of the relations, and apply their keys
+        // afterwards.
+        List<Expression> joinConjuncts = new ArrayList<>(conjuncts);
+        List<Expression> subqueries = conjuncts.stream()
+                .filter(conjunct -> hasCorrelatedSubquery(conjunct) && exposesOutputs(conjunct, join))
+                .toList();
+        return joinConjuncts.removeAll(subqueries)
+                ? applyInOrder(applyConjuncts(join, joinConjuncts), subqueries)
+                : rewriteJoin(join, List.of(), conjuncts);
+    }
+
+    private static boolean hasCorrelatedSubquery(Expression conjunct) {
+        return Expressions.anyMatch(conjunct, node -> {
+            Plan query = Expressions.getSubquery(node);
+            return query != null && !Plans.getFreeSymbols(query).isEmpty();
+        });
     }
 
     /** Applies the conjuncts that cannot fail, and then each other one above its own barrier. */
     private Plan applyInOrder(Plan input, List<Expression> conjuncts) {
-        if (input instanceof Plan.Project project && needsInlining(project, conjuncts)) {
-            Map<Symbol, Expression> definitions = indexDefinitions(project);
-            List<Expression> inlined = conjuncts.stream()
-                    .map(conjunct -> Expressions.replaceColumns(conjunct, definitions))
-                    .toList();
-            if (countNodes(new Expression.And(inlined)) <= MAX_INLINED_NODE_COUNT) {
-                return new Plan.Project(
-                        applyInOrder(project.input(), order.splitCondition(new Expression.And(inlined))),
-                        project.assignments());
-            }
-        }
         List<Expression> joinConjuncts = listConjunctsUpToCorrelationKey(input, conjuncts);
         if (joinConjuncts.size() < conjuncts.size()) {
             return applyInOrder(
@@ -181,11 +156,11 @@ public final class EvaluationBarriers {
             int count = (int) Math.max(
                     1,
                     pending.stream()
-                            .takeWhile(conjunct -> isLocalTo(conjunct, input))
+                            .takeWhile(conjunct -> Expressions.isLocalTo(conjunct, input))
                             .count());
             Expression condition = count == 1
                     ? pending.getFirst()
-                    : ConditionOrder.createOrderedConjunction(pending.subList(0, count));
+                    : GuardedConditions.createOrderedConjunction(pending.subList(0, count));
             Map<Symbol, Expression> references = new HashMap<>();
             result = new Plan.Filter(createBarrier(result, references), protectExpression(condition, references));
             pending = pending.subList(count, pending.size());
@@ -199,9 +174,7 @@ public final class EvaluationBarriers {
      */
     private List<Expression> listConjunctsUpToCorrelationKey(Plan input, List<Expression> conjuncts) {
         List<Expression> keys = conjuncts.stream()
-                .filter(conjunct -> conjunct instanceof Expression.Comparison(var operator, var left, var right)
-                        && operator == ComparisonOperator.EQUAL
-                        && (isCorrelationKey(left, right, input) || isCorrelationKey(right, left, input)))
+                .filter(conjunct -> GuardedConditions.isEqualityKey(conjunct, input))
                 .toList();
         if (keys.isEmpty()
                 || !keys.stream().allMatch(key -> exposesOutputs(key, input))
@@ -212,27 +185,6 @@ public final class EvaluationBarriers {
                 .filter(conjunct -> conjunct.equals(keys.getFirst())
                         || input.outputs().containsAll(Expressions.getReferencedSymbols(conjunct)))
                 .toList();
-    }
-
-    private static boolean isCorrelationKey(Expression inner, Expression outer, Plan input) {
-        Set<Symbol> outerSymbols = Expressions.getReferencedSymbols(outer);
-        return !outerSymbols.isEmpty()
-                && Collections.disjoint(outerSymbols, input.outputs())
-                && !Expressions.getReferencedSymbols(inner).isEmpty()
-                && isLocalTo(inner, input);
-    }
-
-    /** Below a barrier, {@code project} would compute a fallible output for rows that one of {@code conjuncts} removes. */
-    private boolean needsInlining(Plan.Project project, List<Expression> conjuncts) {
-        List<Symbol> fallibleOutputs = project.outputs().stream()
-                .filter(fallibility::hasFallibleDefinition)
-                .toList();
-        return conjuncts.stream()
-                        .anyMatch(conjunct -> !(conjunct instanceof Expression.Comparison
-                                && Expressions.getReferencedSymbols(conjunct).containsAll(fallibleOutputs)))
-                && !fallibleOutputs.isEmpty()
-                && conjuncts.stream().allMatch(Expressions::isRepeatable)
-                && Plans.getExpressions(project).stream().allMatch(Expressions::isRepeatable);
     }
 
     /**
@@ -254,18 +206,19 @@ public final class EvaluationBarriers {
         Set<Symbol> exposedSymbols = new HashSet<>();
         boolean defersConjuncts = false;
         for (Expression conjunct : isOn ? onConjuncts : whereConjuncts) {
-            defersConjuncts |= Expressions.mayRejectInput(conjunct) && readsMatchedTarget(conjunct, guards, join);
+            defersConjuncts |= Fallibility.mayRejectInput(conjunct) && readsMatchedTarget(conjunct, guards, join);
             if (defersConjuncts && readsMatchedTarget(conjunct, guards, join)) {
-                exposedSymbols.addAll(fallibility.findExposedSymbols(conjunct));
+                exposedSymbols.addAll(exposure.findExposedSymbols(conjunct));
                 guards.add(conjunct);
-                remaining.add(ConditionOrder.createOrderedConjunction(
-                        guards.stream().filter(guard -> isLocalTo(guard, join)).toList()));
-            } else if (filtersLeft && isLocalTo(conjunct, join.left())) {
+                remaining.add(GuardedConditions.createOrderedConjunction(guards.stream()
+                        .filter(guard -> Expressions.isLocalTo(guard, join))
+                        .toList()));
+            } else if (filtersLeft && Expressions.isLocalTo(conjunct, join.left())) {
                 leftConjuncts.add(conjunct);
-            } else if (filtersRight && !join.lateral() && isLocalTo(conjunct, join.right())) {
+            } else if (filtersRight && !join.lateral() && Expressions.isLocalTo(conjunct, join.right())) {
                 rightConjuncts.add(conjunct);
             } else {
-                exposedSymbols.addAll(fallibility.findExposedSymbols(conjunct));
+                exposedSymbols.addAll(exposure.findExposedSymbols(conjunct));
                 remaining.add(guardJoinConjunct(conjunct, guards, join));
                 guards.add(conjunct);
             }
@@ -302,55 +255,28 @@ public final class EvaluationBarriers {
                 && JoinCondition.isKeyedTarget(target)
                 && exposesOutputs(conjunct, target)
                 // A conjunct that also reads one of several source tables may be the join key of that table.
-                && isLocalTo(conjunct, source instanceof Plan.Join ? target : join)
+                && Expressions.isLocalTo(conjunct, source instanceof Plan.Join ? target : join)
                 && JoinCondition.splitConjuncts(guards, source, target) != null;
     }
 
-    /**
-     * Makes {@code conjunct} depend on the earlier conjuncts {@code guards}, unless it is needed as a join key. An
-     * inequality is one only if no equality precedes it and it cannot reject ordinary values, because DuckDB computes keys
-     * for all input rows.
-     */
+    /** Makes {@code conjunct} depend on the earlier conjuncts {@code guards} of {@code join}. */
     private Expression guardJoinConjunct(Expression conjunct, List<Expression> guards, Plan.Join join) {
-        boolean isJoinKey = conjunct instanceof Expression.Comparison(var operator, var left, var right)
-                && !Expressions.getReferencedSymbols(left).isEmpty()
-                && !Expressions.getReferencedSymbols(right).isEmpty()
-                && (operator == ComparisonOperator.EQUAL
-                        || operator == ComparisonOperator.NOT_DISTINCT
-                        || (!Expressions.mayRejectInput(conjunct) && !hasEqualityKey(guards, join)));
-        List<Expression> operands = new ArrayList<>(
-                guards.stream().filter(guard -> isLocalTo(guard, join)).toList());
-        if (operands.isEmpty() || !isLocalTo(conjunct, join) || !exposesOutputs(conjunct, join)) {
-            return conjunct;
-        }
-        operands.add(conjunct);
-        Expression guarded = ConditionOrder.createOrderedConjunction(operands);
-        return isJoinKey ? guardRangeKey((Expression.Comparison) conjunct, guarded) : guarded;
-    }
-
-    /** Returns {@code key}, or if it needs its guards, {@code guarded} and a key that cannot overflow, if there is one. */
-    private Expression guardRangeKey(Expression.Comparison key, Expression guarded) {
-        if (!guardsRangeKeys
-                || key.operator() == ComparisonOperator.EQUAL
-                || key.operator() == ComparisonOperator.NOT_DISTINCT
-                || !WideKeys.isInteger(key.left())
-                || !Fallibility.canFail(key)) {
-            return key;
-        }
-        Expression wideKey = WideKeys.widenComparison(key);
-        return wideKey.equals(key) ? guarded : new Expression.And(List.of(wideKey, guarded));
+        return Expressions.isLocalTo(conjunct, join) && exposesOutputs(conjunct, join)
+                ? GuardedConditions.guardJoinConjunct(
+                        conjunct,
+                        guards.stream()
+                                .filter(guard -> Expressions.isLocalTo(guard, join))
+                                .toList(),
+                        hasEqualityKey(guards, join))
+                : conjunct;
     }
 
     /** Returns whether {@code join} has two relations, which one of {@code conjuncts} joins by an equality. */
     private static boolean hasEqualityKey(List<Expression> conjuncts, Plan.Join join) {
         return Plans.getInputs(join).stream().noneMatch(Plan.Join.class::isInstance)
                 && conjuncts.stream()
-                        .anyMatch(
-                                conjunct -> conjunct instanceof Expression.Comparison(var operator, var left, var right)
-                                        && operator == ComparisonOperator.EQUAL
-                                        && isLocalTo(conjunct, join)
-                                        && (isCorrelationKey(left, right, join.left())
-                                                || isCorrelationKey(right, left, join.left())));
+                        .anyMatch(conjunct -> Expressions.isLocalTo(conjunct, join)
+                                && GuardedConditions.isEqualityKey(conjunct, join.left()));
     }
 
     /** Puts a barrier on each relation in the join tree {@code plan} that has one of {@code exposedSymbols}. */
@@ -365,7 +291,7 @@ public final class EvaluationBarriers {
 
     /** Adds to {@code references}, for each output of {@code input}, an equal expression that depends on the barrier. */
     private Plan createBarrier(Plan input, Map<Symbol, Expression> references) {
-        Symbol zero = new Symbol(nextSymbolId++, SqlType.BOOLEAN);
+        Symbol zero = allocator.createSymbol(SqlType.BOOLEAN);
         usedSymbols.add(zero);
         Expression alwaysTrue = new Expression.Comparison(
                 ComparisonOperator.EQUAL,
@@ -390,25 +316,13 @@ public final class EvaluationBarriers {
 
     private Expression protectExpression(Expression expression, Map<Symbol, Expression> references) {
         Map<Symbol, Expression> replacements = new HashMap<>(references);
-        replacements.keySet().retainAll(fallibility.findExposedSymbols(expression));
+        replacements.keySet().retainAll(exposure.findExposedSymbols(expression));
         return Expressions.replaceColumns(expression, replacements);
     }
 
     private boolean exposesOutputs(Expression expression, Plan plan) {
-        Set<Symbol> exposedSymbols = fallibility.findExposedSymbols(expression);
+        Set<Symbol> exposedSymbols = exposure.findExposedSymbols(expression);
         return !exposedSymbols.isEmpty() && !Collections.disjoint(exposedSymbols, plan.outputs());
-    }
-
-    static boolean isLocalTo(Expression conjunct, Plan plan) {
-        return Expressions.isRepeatable(conjunct)
-                && plan.outputs().containsAll(Expressions.getReferencedSymbols(conjunct));
-    }
-
-    static long countNodes(Expression expression) {
-        return 1
-                + Expressions.getOperands(expression).stream()
-                        .mapToLong(EvaluationBarriers::countNodes)
-                        .sum();
     }
 
     private static Plan addFilter(Plan input, List<Expression> conjuncts) {
