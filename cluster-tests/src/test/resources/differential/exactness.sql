@@ -35,7 +35,7 @@ SELECT relname FROM pg_class WHERE oid IN (SELECT 'codes'::regclass UNION SELECT
 CREATE VIEW relations AS SELECT oid::regclass AS r FROM pg_class WHERE relname IN ('codes', 'floats');
 SELECT r::text FROM relations ORDER BY 1;
 SELECT r FROM relations ORDER BY r; -- refused
-SELECT array_agg(r) FROM relations;
+SELECT array_agg(r ORDER BY r::text) FROM relations;
 SELECT to_json(r) FROM relations; -- refused
 INSERT INTO codes (id, t) SELECT 3, 'codes'::regclass; -- refused
 COPY (SELECT r FROM relations WHERE r = 'codes'::regclass) TO STDOUT;
