@@ -127,8 +127,9 @@ final class QueryHandler implements AutoCloseable {
     private void handleParse() {
         String name = reader.readString();
         String sql = reader.readString();
-        List<SqlType> parameterTypes = new ArrayList<>();
-        for (int remainingCount = reader.readUnsignedShort(); remainingCount > 0; remainingCount--) {
+        int declaredCount = reader.readUnsignedShort();
+ List<SqlType> parameterTypes = new ArrayList<>(Math.min(declaredCount, reader.getRemainingLength() / Integer.BYTES));
+ while (parameterTypes.size() < declaredCount) {
             int oid = reader.readInt();
             parameterTypes.add(
                     oid == 0

@@ -1,5 +1,6 @@
 package io.wharf.data.format;
 
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -65,9 +66,33 @@ public final class BinaryFormat {
             TextFormat.appendValue(bytes, offset + 1, length - 1, builder, ZoneOffset.UTC);
         } else if (type.kind() == TypeKind.UUID && length == 2 * Long.BYTES) {
             builder.appendBytes(bytes, offset, length);
-        } else {
+        } else if (type.kind() == TypeKind.DOUBLE && length == Double.BYTES) {
+            builder.appendDouble(Double.longBitsToDouble(Long.reverseBytes(ByteWords.readWord(bytes, offset))));
+        } else if (type.kind() != TypeKind.NUMERIC || !tryAppendSlot(BinaryNumeric.parseSlot(bytes, offset, length), builder)) {
             builder.appendValue(parseValue(bytes, offset, length, type));
         }
+    }
+
+    /** Returns false unless the numeric in {@code slot} fits the type of {@code builder} without rounding or boxing. */
+    private static boolean tryAppendSlot(long slot, VectorBuilder builder) {
+        SqlType type = builder.getType();
+        if (slot == DecimalSlots.NO_SLOT) {
+            return false;
+        }
+        if (type.equals(SqlType.NUMERIC)) {
+            builder.appendDecimalSlot(slot);
+            return true;
+        }
+        int missingDigitCount = type.scale() - DecimalSlots.getScale(slot);
+        long unscaledValue = DecimalSlots.getUnscaledValue(slot);
+        boolean fits = builder.getVectorKind() == VectorKind.LONG
+                && missingDigitCount >= 0
+                && missingDigitCount <= type.precision()
+                && Math.abs(unscaledValue) < Numerics.getPowerOfTen(type.precision() - missingDigitCount);
+        if (fits) {
+            builder.appendLong(unscaledValue * Numerics.getPowerOfTen(missingDigitCount));
+        }
+        return fits;
     }
 
     /** Writes the non-null value at {@code index}. */

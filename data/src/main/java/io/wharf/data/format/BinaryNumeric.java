@@ -1,5 +1,6 @@
 package io.wharf.data.format;
 
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import java.math.BigDecimal;
@@ -14,6 +15,7 @@ final class BinaryNumeric {
     private static final int NON_FINITE = 0xC000;
     private static final int MAX_SCALE = 0x3FFF;
     private static final int MAX_WORDS_IN_LONG = 4;
+ private static final int HEADER_BYTES = 4 * Short.BYTES;
 
     private BinaryNumeric() {}
 
@@ -32,6 +34,35 @@ final class BinaryNumeric {
                 .scaleByPowerOfTen((weight - wordCount + 1) * DIGITS_PER_WORD)
                 .setScale(scale, RoundingMode.DOWN);
         return sign == NEGATIVE ? value.negate() : value;
+    }
+
+    /** Returns the value as one of {@link DecimalSlots}, or NO_SLOT if only {@link #readNumeric} can read or reject it. */
+    static long parseSlot(byte[] bytes, int offset, int length) {
+        int wordCount = (length - HEADER_BYTES) / Short.BYTES;
+        if (length < HEADER_BYTES || wordCount > MAX_WORDS_IN_LONG || length != HEADER_BYTES + Short.BYTES * readWord(bytes, offset)) {
+            return DecimalSlots.NO_SLOT;
+        }
+        int sign = readWord(bytes, offset + 2 * Short.BYTES);
+        int scale = readWord(bytes, offset + 3 * Short.BYTES);
+        // The words, read as an integer, times 10 to this power are the unscaled value.
+        int exponent = ((short) readWord(bytes, offset + Short.BYTES) - wordCount + 1) * DIGITS_PER_WORD + scale;
+        if ((sign & ~NEGATIVE) != 0 || exponent <= -DIGITS_PER_WORD || wordCount * DIGITS_PER_WORD + exponent > SqlType.MAX_SHORT_NUMERIC_PRECISION) {
+            return DecimalSlots.NO_SLOT;
+        }
+        long value = 0;
+        for (int index = offset + HEADER_BYTES; index < offset + length; index += Short.BYTES) {
+            int word = readWord(bytes, index);
+            if (word >= BASE) {
+                return DecimalSlots.NO_SLOT;
+            }
+            value = value * BASE + word;
+        }
+        value = exponent < 0 ? value / Numerics.getPowerOfTen(-exponent) : value * Numerics.getPowerOfTen(exponent);
+        return DecimalSlots.encodeSlot(sign == NEGATIVE ? -value : value, scale);
+    }
+
+    private static int readWord(byte[] bytes, int offset) {
+        return (bytes[offset] & 0xFF) << Byte.SIZE | (bytes[offset + 1] & 0xFF);
     }
 
     static void writeNumeric(BigDecimal value, OutputBuffer output) {

@@ -24,6 +24,11 @@ public final class BitPacking {
 
     /** Writes the low {@code width} bits of the values in {@code [start, end)}, and then zeros up to {@code slotCount} values. */
     public static void packValues(long[] values, int start, int end, int width, int slotCount, ByteWriter writer) {
+        packDistances(values, 0, start, end, width, slotCount, writer);
+    }
+
+    /** Like {@link #packValues}, for each value minus {@code base}. */
+    static void packDistances(long[] values, long base, int start, int end, int width, int slotCount, ByteWriter writer) {
         int byteCount = computeByteCount(slotCount, width);
         ByteBuffer output = writer.reserveBytes(byteCount + PADDING_BYTES);
         int offset = output.position();
@@ -32,7 +37,7 @@ public final class BitPacking {
         long word = 0;
         int bitCount = 0;
         for (int index = start; index < end; index++) {
-            long value = values[index] & mask;
+            long value = (values[index] - base) & mask;
             word |= value << bitCount;
             bitCount += width;
             if (bitCount >= Long.SIZE) {

@@ -1,5 +1,6 @@
 package io.wharf.table.encoding;
 
+import io.wharf.data.format.ByteWords;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.wharf.data.vector.BytesVector;
@@ -18,7 +19,7 @@ public final class Dictionary {
     /** Each holds an entry's number plus 1, or 0. */
     private final char[] slots;
 
-    /** For each entry: its value, or the hash of its string. */
+    /** For each entry: its value, its packed string, or the negative hash of its longer string. */
     private final long[] codes;
 
     /** For each entry: the index of its first occurrence. */
@@ -99,11 +100,13 @@ public final class Dictionary {
         byte[] bytes = values.getBytes();
         int[] offsets = values.getOffsets();
         for (int index = 0; index < entryNumbers.length; index++) {
-            long code = HASHER.hashBytesToLong(bytes, offsets[index], values.getLength(index));
-            int slot = (int) code & slotMask;
+            int length = offsets[index + 1] - offsets[index];
+            boolean isPacked = length < Long.BYTES;
+            long code = isPacked ? packString(bytes, offsets[index], length) : HASHER.hashBytesToLong(bytes, offsets[index], length) | Long.MIN_VALUE;
+            int slot = (int) HashCommon.mix(code) & slotMask;
             while (slots[slot] != 0
                     && !(codes[slots[slot] - 1] == code
-                            && areEqual(bytes, offsets, index, firstIndexes[slots[slot] - 1]))) {
+                            && (isPacked || areEqual(bytes, offsets, index, firstIndexes[slots[slot] - 1])))) {
                 slot = (slot + 1) & slotMask;
             }
             if (slots[slot] == 0 && !addEntry(slot, code, index)) {
@@ -114,8 +117,32 @@ public final class Dictionary {
         return true;
     }
 
+    /** Returns a number that is not negative and identifies a string of under 8 bytes. */
+    private static long packString(byte[] bytes, int offset, int length) {
+        long word = 0;
+        if (offset <= bytes.length - Long.BYTES) {
+            word = ByteWords.readWord(bytes, offset);
+        } else {
+            for (int index = length - 1; index >= 0; index--) {
+                word = word << Byte.SIZE | (bytes[offset + index] & 0xFF);
+            }
+        }
+        long endBit = 1L << (Byte.SIZE * length);
+        return (word & (endBit - 1)) | endBit;
+    }
+
+    /** The string at {@code left} has at least 8 bytes. */
     private static boolean areEqual(byte[] bytes, int[] offsets, int left, int right) {
-        return Arrays.equals(bytes, offsets[left], offsets[left + 1], bytes, offsets[right], offsets[right + 1]);
+        int length = offsets[left + 1] - offsets[left];
+        if (length != offsets[right + 1] - offsets[right]) {
+            return false;
+        }
+        long difference = 0;
+        for (int index = 0; index < length; index += Long.BYTES) {
+            int distance = Math.min(index, length - Long.BYTES);
+            difference |= ByteWords.readWord(bytes, offsets[left] + distance) ^ ByteWords.readWord(bytes, offsets[right] + distance);
+        }
+        return difference == 0;
     }
 
     /** Returns false if the dictionary is full. */

@@ -23,12 +23,8 @@ final class IntegerEncoding {
         writer.writeSignedVarint(minimum);
         writer.writeByte(storedWidth);
         if (width > 0) {
-            long[] distances = new long[size];
-            for (int index = 0; index < size; index++) {
-                distances[index] = values[index] - minimum;
-            }
-            BitPacking.packValues(distances, 0, size, storedWidth * getWidthUnit(version), size, writer);
-        }
+            BitPacking.packDistances(values, minimum, 0, size, storedWidth * getWidthUnit(version), size, writer);
+}
     }
 
     static long[] readLongs(ByteReader reader, int size, int version) {
@@ -43,8 +39,8 @@ final class IntegerEncoding {
         ByteBuffer padded =
                 ByteBuffer.allocate(byteCount + BitPacking.PADDING_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         reader.getBuffer().get(padded.array(), 0, byteCount);
-        for (int index = 0; index < size; index++) {
-            values[index] = minimum + BitPacking.unpackValue(padded, 0, index, width);
+        BitPacking.unpackValues(padded, 0, width, values, 0, size);
+ for (int index = 0; minimum != 0 && index < size; index++) { values[index] += minimum;
         }
         return values;
     }

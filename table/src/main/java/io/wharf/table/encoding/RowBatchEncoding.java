@@ -1,5 +1,6 @@
 package io.wharf.table.encoding;
 
+import java.util.Collections;
 import com.google.protobuf.ByteString;
 import io.wharf.common.ArrayLengths;
 import io.wharf.common.SqlState;
@@ -52,7 +53,7 @@ public final class RowBatchEncoding {
                             ? Math.min(MAX_INITIAL_BUFFER_BYTES, column.getSizeBytes())
                             : column.getSizeBytes());
         }
-        ByteWriter writer = new ByteWriter(ArrayLengths.chooseLength(0, sizeBytes));
+        ByteWriter writer = new ByteWriter(ArrayLengths.chooseLength(0, version == UNCOMPRESSED_VERSION || sizeBytes > MAX_INITIAL_BUFFER_BYTES ? sizeBytes : sizeBytes / 2));
         writer.writeByte(version);
         writer.writeVarint(rows.rowCount());
         writer.writeVarint(rows.columns().size());
@@ -63,7 +64,7 @@ public final class RowBatchEncoding {
     }
 
     public static RowBatch decodeRows(ByteString bytes, List<SqlType> types) {
-        return new RowBatch(readColumns(bytes, types, RowBatchEncoding::readVector), readRowCount(bytes));
+        return new RowBatch(readColumns(bytes, types, types.size(), RowBatchEncoding::readVector), readRowCount(bytes));
     }
 
     public static int readRowCount(ByteString bytes) {
@@ -72,10 +73,16 @@ public final class RowBatchEncoding {
 
     /** Finds the bytes of each column, which have {@code types}. Only arrays must be decoded for that. */
     public static List<EncodedVector> splitColumns(ByteString bytes, List<SqlType> types) {
-        return readColumns(bytes, types, RowBatchEncoding::sliceVector);
+        return readColumns(bytes, types, types.size(), RowBatchEncoding::sliceVector);
     }
 
-    private static <T> List<T> readColumns(ByteString bytes, List<SqlType> types, ColumnReader<T> columnReader) {
+    /** Decodes the columns at {@code columnIndexes}, without reading those after the last of them. */
+    public static RowBatch decodeColumns(ByteString bytes, List<SqlType> types, List<Integer> columnIndexes) {
+        List<EncodedVector> columns = readColumns(bytes, types, Collections.max(columnIndexes) + 1, RowBatchEncoding::sliceVector);
+        return new RowBatch(columnIndexes.stream().map(index -> columns.get(index).decodeVector()).toList(), readRowCount(bytes));
+    }
+
+    private static <T> List<T> readColumns(ByteString bytes, List<SqlType> types, int readCount, ColumnReader<T> columnReader) {
         ByteReader reader = createReader(bytes);
         int version = bytes.byteAt(0);
         int rowCount = reader.readCount();
@@ -86,7 +93,7 @@ public final class RowBatchEncoding {
                     "row batch has %d columns, but %d were expected".formatted(columnCount, types.size()));
         }
         List<T> columns = new ArrayList<>(columnCount);
-        for (SqlType type : types) {
+        for (SqlType type : types.subList(0, readCount)) {
             columns.add(columnReader.readColumn(reader, type, rowCount, version));
         }
         return columns;

@@ -1,5 +1,6 @@
 package io.wharf.table.parquet;
 
+import java.util.Arrays;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
@@ -28,13 +29,20 @@ final class Levels {
     private Levels() {}
 
     static Counts encodeScalars(ColumnVector column, int start, int rowCount, ByteWriter page) {
-        long[] levels = new long[rowCount];
-        int valueCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            levels[index] = column.isNull(start + index) ? 0 : 1;
-            valueCount += (int) levels[index];
+        byte[] levels = new byte[Math.ceilDiv(rowCount, Byte.SIZE)];
+        Arrays.fill(levels, (byte) -1);
+        levels[levels.length - 1] = (byte) (0xFF >>> (-rowCount & 7));
+        int valueCount = rowCount;
+        boolean[] nulls = column.getNulls();
+        for (int index = 0; nulls != null && index < rowCount; index++) {
+            int nullBit = nulls[start + index] ? 1 : 0;
+            levels[index >>> 3] ^= (byte) (nullBit << (index & 7));
+            valueCount -= nullBit;
         }
-        writeLevels(LongArrayList.wrap(levels), 1, page);
+        writeWithLength(page, () -> {
+            page.writeVarint((long) levels.length << 1 | 1);
+            page.reserveBytes(levels.length).put(levels);
+        });
         return new Counts(rowCount, valueCount);
     }
 
@@ -63,6 +71,9 @@ final class Levels {
     /** Returns the values at the first {@code count} of {@code rowIndexes}, which ascend and may repeat. */
     static ColumnVector decodeScalars(ByteReader page, int[] rowIndexes, int count, ValueDecoder decoder) {
         int levelOffset = skipLevels(page, 1);
+        if (count > Long.SIZE && hasNoNulls(page.getBuffer(), levelOffset, rowIndexes[count - 1] + 1)) {
+            return decoder.decodeValues(rowIndexes, count);
+        }
         int[] valueIndexes = new int[count];
         int[] resultIndexes = new int[count];
         int valueCount = 0;
@@ -81,6 +92,16 @@ final class Levels {
         }
         ColumnVector values = decoder.decodeValues(valueIndexes, valueCount);
         return valueCount == count ? values : values.gather(resultIndexes, count);
+    }
+
+    private static boolean hasNoNulls(ByteBuffer page, int levelOffset, int rowCount) {
+        for (int row = 0; row < rowCount; row += Long.SIZE) {
+            int valueCount = Long.numberOfTrailingZeros(~page.getLong(levelOffset + row / Byte.SIZE));
+            if (valueCount < Math.min(Long.SIZE, rowCount - row)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Like {@link #decodeScalars}, for a page of arrays with {@code levelCount} levels. */
@@ -122,9 +143,13 @@ final class Levels {
     }
 
     private static void writeLevels(LongArrayList levels, int width, ByteWriter page) {
+        writeWithLength(page, () -> BitPacking.writeRun(levels.elements(), 0, levels.size(), width, page));
+    }
+
+    private static void writeWithLength(ByteWriter page, Runnable writeRun) {
         int lengthOffset = page.getSize();
         page.reserveBytes(Integer.BYTES).putInt(0);
-        BitPacking.writeRun(levels.elements(), 0, levels.size(), width, page);
+ writeRun.run();
         page.reserveBytes(0).putInt(lengthOffset, page.getSize() - lengthOffset - Integer.BYTES);
     }
 

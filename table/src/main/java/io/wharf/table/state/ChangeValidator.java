@@ -173,14 +173,8 @@ public final class ChangeValidator {
     }
 
     public static KeyBatch decodeInlineKeys(TableState table, TableWrite write) {
-        List<EncodedVector> columns = RowBatchEncoding.splitColumns(write.getInlineRows(), table.getColumnTypes());
-        List<ColumnVector> keyVectors = new ArrayList<>();
-        table.getDefinition()
-                .primaryKey()
-                .forEach(columnIndex -> keyVectors.add(columns.get(columnIndex).decodeVector()));
-        return KeyBatch.encodeKeys(
-                new RowBatch(keyVectors, keyVectors.getFirst().size()));
-    }
+        return KeyBatch.encodeKeys(RowBatchEncoding.decodeColumns(write.getInlineRows(), table.getColumnTypes(), table.getDefinition().primaryKey()));
+}
 
     private static KeyBatch decodeAbsentKeys(TableState table, TableWrite write) {
         return KeyBatch.encodeKeys(
