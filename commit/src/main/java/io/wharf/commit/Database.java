@@ -148,6 +148,11 @@ public final class Database {
         return createCommitter().commitMaintenance(changes);
     }
 
+    /** Returns the owner's limit on unflushed bytes as of this node's last commit, or this node's own limit before the first. */
+    public long getMaxTailBytes() {
+        return ownerClient.getMaxTailBytes();
+    }
+
     /** Returns whether this node is the last owner that it knows of. Its head is then stale only during a takeover. */
     public boolean isLocallyOwned() {
         return openReplica().getFollower().isLocallyOwned();

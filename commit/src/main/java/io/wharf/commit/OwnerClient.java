@@ -45,7 +45,8 @@ final class OwnerClient {
     private final DatabaseRecord database;
     private final NodeServices node;
     private volatile Suspicion suspicion = new Suspicion(0, 0);
-    private volatile long undecidedUntilNanos = System.nanoTime();
+    private volatile long ownerMaxTailBytes;
+ private volatile long undecidedUntilNanos = System.nanoTime();
 
     OwnerClient(DatabaseRecord database, NodeServices node) {
         this.database = database;
@@ -66,7 +67,10 @@ final class OwnerClient {
                     ? NOT_DELIVERED
                     : callOwner(lease, addressedRequest, timeout).join();
             if (response.getStatus() != Status.NOT_OWNER) {
-                return new Exchange(addressedRequest, response);
+                if (response.getStatus() == Status.OK) {
+ ownerMaxTailBytes = response.getMaxTailBytes();
+ }
+ return new Exchange(addressedRequest, response);
             }
             Lease newLease = getLease(node.membership().refreshTopology(RETRY_INTERVAL));
             if (newLease.equals(lease)) {
@@ -84,6 +88,11 @@ final class OwnerClient {
             }
             lease = newLease;
         }
+    }
+
+    long getMaxTailBytes() {
+        long reportedBytes = ownerMaxTailBytes;
+        return reportedBytes == 0 ? node.getOptions().maxTailBytes() : reportedBytes;
     }
 
     /** Throws 57P03 if the current owner does not answer a ping. */

@@ -40,6 +40,21 @@ class MaintenanceFaultTest extends InProcessCluster {
     }
 
     @Test
+    void flushesByTheLimitOfASmallerOwner() {
+        setMaxTailBytes(64 << 10);
+        CounterTable table = startNode("ingest-0").createCounters(DATABASE);
+        setMaxTailBytes(64 << 20);
+        InProcessNode maintainer = startNode("maintenance-0");
+        maintainer.openCounters(DATABASE).putCounter(-1, 1);
+        table.putRange(0, 3000, 1);
+        assertThat(readTailBytes(table)).isGreaterThan(16 << 10);
+
+        try (MaintenanceService _ = MaintenanceService.start(maintainer.service)) {
+            waitUntil(() -> readTailBytes(table) == 0);
+        }
+    }
+
+    @Test
     void anotherNodeFlushesWhileTheCacheDirectoryIsNotWritable() throws IOException {
         InProcessNode owner = startNode("ingest-0");
         CounterTable table = owner.createCounters(DATABASE);

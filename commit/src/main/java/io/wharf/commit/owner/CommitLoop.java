@@ -47,6 +47,7 @@ final class CommitLoop {
     private final Executor executor;
     private final Ticker ticker;
     private final long stallTimeoutNanos;
+ private final long maxTailBytes;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition stateChanged = lock.newCondition();
 
@@ -77,6 +78,7 @@ final class CommitLoop {
         this.durableEntryListener = durableEntryListener;
         this.executor = executor;
         this.ticker = environment.ticker();
+ this.maxTailBytes = environment.options().maxTailBytes();
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
         this.validator = validator;
         this.queue = new RequestQueue(ticker);
@@ -232,7 +234,7 @@ final class CommitLoop {
         for (int index = 0; index < batch.size(); index++) {
             batch.get(index)
                     .response()
-                    .complete(Responses.addVersion(decision.responses().get(index), version));
+                    .complete(decision.responses().get(index).toBuilder().setVersion(version).setMaxTailBytes(maxTailBytes).build());
         }
         return true;
     }
