@@ -28,4 +28,8 @@ to a column is extracted, which is the statement that a driver with bound parame
 if no row matches, so the casts of the parameters are checked when the statement is prepared. And a literal is parsed again after its column's type changes,
 so a prepared statement returns to its own plan after any DDL.
 
-Not built: templates for `VALUES` in `MERGE` and `UPDATE ... FROM`, whose column types depend on all rows. Binding is a fifth of their CPU.
+## Other misses
+
+- A `VALUES` subquery of `MERGE`, `UPDATE`, `DELETE` or `INSERT ... SELECT` gets its column types from all its rows. They are resolved from the scanned values, and select the
+  template's plan. Binding had been a fifth of the CPU of such a `MERGE`. Only point writes use it, because the planner treats an input relation differently in other joins.
+- A single-row `UPDATE` whose NULLs move still needs a plan for each pattern. A statement now keeps up to 128 plans in 4 MiB, instead of 8.

@@ -67,7 +67,7 @@ public final class SessionMemory {
     public SqlSession.Retention retainStatement(SqlSession.@Nullable PreparedStatement statement, long extraBytes) {
         long ownBytes = BYTES_PER_HANDLE
                 + extraBytes
-                + (statement instanceof StatementHandle insert ? insert.estimateListedRowBytes() : 0);
+                + (statement instanceof StatementHandle write ? write.estimateListedRowBytes() : 0);
         statementAccount.acquireBytes(ownBytes);
         if (!(statement instanceof StatementHandle handle)) {
             return () -> statementAccount.addBytes(-ownBytes);

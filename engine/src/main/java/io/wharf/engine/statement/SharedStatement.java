@@ -1,5 +1,6 @@
 package io.wharf.engine.statement;
 
+import java.util.ArrayList;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. While it is in the {@link StatementCache}, it keeps its most recent plans, which sessions share. A lookup takes no lock. */
 public final class SharedStatement implements SqlSession.ParsedStatement {
-    private static final int MAX_PLAN_COUNT = 8;
+    private static final int MIN_KEPT_PLAN_COUNT = 8;
+
+    /** Drivers declare the type of a NULL or an integer by its value, so a statement can need many plans in one environment. */
+    private static final int MAX_PLAN_COUNT = 128;
+
+    private static final long MAX_PLAN_BYTES = 4 << 20;
     private static final long BYTES_PER_STATEMENT = 1024;
     private static final long BYTES_PER_CHARACTER = 24;
 
@@ -125,7 +131,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
             plan = findPlan(environment, declaredTypes);
             if (plan == null) {
                 plan = bindPlan(environment, List.copyOf(declaredTypes), history, stalePlan);
-                cachePlan(plan);
+                cachePlan(plan, environment);
             }
             return plan;
         } finally {
@@ -145,7 +151,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     private @Nullable BoundPlan findPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
         for (BoundPlan plan : plans) {
-            if (plan.isValidFor(environment) && plan.getDeclaredTypes().equals(declaredTypes)) {
+            if (plan.getDeclaredTypes().equals(declaredTypes) && plan.isValidFor(environment)) {
                 return plan;
             }
         }
@@ -169,16 +175,24 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return new BoundPlan(environment, declaredTypes, bound, queries);
     }
 
-    private void cachePlan(BoundPlan plan) {
+    private void cachePlan(BoundPlan plan, BindEnvironment environment) {
         LongConsumer listener = sizeListener;
         if (listener == null || !plan.getBoundStatement().cacheable()) {
             return;
         }
-        List<BoundPlan> oldPlans = plans;
-        long addedBytes = plan.estimateSizeBytes()
-                - (oldPlans.size() == MAX_PLAN_COUNT ? oldPlans.getLast().estimateSizeBytes() : 0);
-        plans = Stream.concat(Stream.of(plan), oldPlans.stream().limit(MAX_PLAN_COUNT - 1))
-                .toList();
+        List<BoundPlan> keptPlans = new ArrayList<>(List.of(plan));
+        long addedBytes = plan.estimateSizeBytes();
+        long totalBytes = addedBytes;
+        for (BoundPlan oldPlan : plans) {
+            totalBytes += oldPlan.estimateSizeBytes();
+            if (keptPlans.size() < MIN_KEPT_PLAN_COUNT
+                    || (keptPlans.size() < MAX_PLAN_COUNT && totalBytes <= MAX_PLAN_BYTES && oldPlan.isValidFor(environment))) {
+                keptPlans.add(oldPlan);
+            } else {
+                addedBytes -= oldPlan.estimateSizeBytes();
+            }
+        }
+        plans = keptPlans;
         listener.accept(addedBytes);
         if (sizeListener == null) {
             // An eviction does not take the lock.

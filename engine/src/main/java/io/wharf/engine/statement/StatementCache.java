@@ -73,12 +73,12 @@ public final class StatementCache {
         if ((sql.contains("$1")
                         && !isCommented
                         && statements.stream()
-                                .allMatch(statement -> statement.getSyntax().findListedRows() == null))
+                                .allMatch(statement -> statement.getSyntax().listedRows() == null))
                 || recordText(key)) {
             return addStatements(key, statements);
         }
         // Tracing libraries add a comment that differs in each call.
-        if (isCommented && statements.getFirst().getSyntax().findListedRows() == null) {
+        if (isCommented && statements.getFirst().getSyntax().listedRows() == null) {
             statements
                     .getFirst()
                     .sharePlansOf(
@@ -88,14 +88,14 @@ public final class StatementCache {
         return statements;
     }
 
-    /** Returns the statement that all INSERTs share which differ from {@code insert} only in their listed {@code rows}. */
-    SharedStatement parseInsertTemplate(String databaseId, SharedStatement insert, ListedRows rows) {
-        Key key = new Key(databaseId, insert.getSyntax().formatInsertTemplate(rows), true);
+    /** Returns the statement that all writes share which differ from {@code write} only in their listed {@code rows}. */
+    SharedStatement parseTemplate(String databaseId, SharedStatement write, ListedRows rows) {
+        Key key = new Key(databaseId, write.getSyntax().formatTemplate(), true);
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
             return cached.statements().getFirst();
         }
-        SharedStatement template = new SharedStatement(Parser.parseInsertTemplate(key.sql()), executor);
+        SharedStatement template = new SharedStatement(Parser.parseTemplate(key.sql(), write.getSyntax().insertsListedRows()), executor);
         return rows.getParameterCount() > 0 || recordText(key)
                 ? addStatements(key, List.of(template)).getFirst()
                 : template;

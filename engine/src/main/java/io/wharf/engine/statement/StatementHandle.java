@@ -1,5 +1,6 @@
 package io.wharf.engine.statement;
 
+import io.wharf.sql.binder.ListedColumnTypes;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class StatementHandle implements SqlSession.PreparedStatement {
     private static final int MAX_DISPLAY_LENGTH = 1024;
 
-    /** An INSERT that runs as its template. {@code literalValues} is present if it has no parameters. */
-    private record ListedInsert(
+    /** A write that runs as its template. {@code literalValues} is present if it has no parameters. */
+    private record ListedWrite(
             String displayText, TypedRows rows, @Nullable ListedValues literalValues) {}
 
     private final SharedStatement statement;
@@ -37,7 +38,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     /** The literals that the first plan has as parameters. A later plan is bound from the statement's own text, and ignores them. */
     private final List<@Nullable Object> extractedValues;
 
-    private @Nullable ListedInsert listedInsert;
+    private @Nullable ListedWrite listedWrite;
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
@@ -75,12 +76,14 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
             SchemaHistory history) {
         StatementHandle handle = null;
         try {
-            ListedRows rows = statement.getSyntax().findListedRows();
+            ListedRows rows = statement.getSyntax().listedRows();
             if (rows != null) {
-                handle = new StatementHandle(
-                                cache.parseInsertTemplate(databaseId, statement, rows), environment, List.of(), history)
+                List<SqlType> columnTypes = statement.getSyntax().insertsListedRows() ? List.of() : ListedColumnTypes.findCommonTypes(rows, declaredTypes);
+                if (columnTypes != null) {
+                    handle = new StatementHandle(cache.parseTemplate(databaseId, statement, rows), environment, columnTypes, history)
                         .tryAddRows(statement, environment, declaredTypes);
-            } else if (declaredTypes.isEmpty() && !statement.isCached()) {
+                }
+} else if (declaredTypes.isEmpty() && !statement.isCached()) {
                 ExtractedLiterals literals = ExtractedLiterals.tryExtract(statement.getSyntax());
                 SharedStatement form = literals == null ? null : cache.findRecurringForm(databaseId, literals);
                 if (literals != null && form != null) {
@@ -100,22 +103,28 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         return handle != null ? handle : new StatementHandle(statement, environment, declaredTypes, history);
     }
 
-    /** Makes this handle of a template stand for {@code insert}, and returns it. Returns null if the types of the rows do not fit. */
+    /** Makes this handle of a template stand for {@code write}, and returns it. Returns null if the types of the rows do not fit. */
     private @Nullable StatementHandle tryAddRows(
-            SharedStatement insert, BindEnvironment environment, List<SqlType> declaredTypes) {
+            SharedStatement write, BindEnvironment environment, List<SqlType> declaredTypes) {
         List<ColumnDefinition> columns = plan.getBoundStatement().listedColumns();
-        TypedRows rows =
-                TypedRows.inferTypes(insert.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
-        if (rows == null) {
-            return null;
-        }
+ if (columns.isEmpty()) {
+ return null;
+ }
+ TypedRows rows =
+                TypedRows.inferTypes(write.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
+        if (rows == null || !(write.getSyntax().insertsListedRows() || isPointWrite(rows))) { return null; }
         ListedValues literalValues = null;
         if (rows.getParameterTypes().isEmpty()) {
             literalValues = new ListedValues(rows, List.of());
             var _ = literalValues.decodeRows(columns, environment.timeZone());
         }
-        listedInsert = new ListedInsert(truncateText(insert), rows, literalValues);
+        listedWrite = new ListedWrite(truncateText(write), rows, literalValues);
         return this;
+    }
+
+    /** The executors plan other joins with the values of their rows. */
+    private boolean isPointWrite(TypedRows rows) {
+        return plan.getQueries().findPointWrite().filter(write -> write.findMaxRowCount(List.of(new ListedValues(rows, List.of()))).isPresent()).isPresent();
     }
 
     /** Returns null for a plan on system relations or past versions, where the binder resolves some literals itself. */
@@ -139,22 +148,22 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         if (!extractedValues.isEmpty()) {
             return extractedValues;
         }
-        if (listedInsert == null || ListedValues.findAmong(parameters) != null) {
+        if (listedWrite == null || ListedValues.findAmong(parameters) != null) {
             return parameters;
         }
         return List.of(
-                listedInsert.literalValues != null
-                        ? listedInsert.literalValues
-                        : new ListedValues(listedInsert.rows, parameters));
+                listedWrite.literalValues != null
+                        ? listedWrite.literalValues
+                        : new ListedValues(listedWrite.rows, parameters));
     }
 
     /** The executions of a single row stay boxed, because a batch decodes them together. */
     @Override
     public @Nullable List<@Nullable Object> tryDecodeParameters(EncodedValues parameters) {
-        if (listedInsert == null || listedInsert.literalValues != null || !listsSeveralRows()) {
+        if (listedWrite == null || listedWrite.literalValues != null || !listsSeveralRows()) {
             return null;
         }
-        ListedValues values = new ListedValues(listedInsert.rows, parameters.copyBytes());
+        ListedValues values = new ListedValues(listedWrite.rows, parameters.copyBytes());
         try {
             var _ = values.decodeRows(plan.getBoundStatement().listedColumns(), parameters.timeZone());
             return List.of(values);
@@ -164,24 +173,24 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         }
     }
 
-    /** Returns whether this is an INSERT that runs as its template, with more than one row. */
+    /** Returns whether this is a write that runs as its template, with more than one row. */
     public boolean listsSeveralRows() {
-        return listedInsert != null && listedInsert.rows.getRowCount() > 1;
+        return listedWrite != null && listedWrite.rows.getRowCount() > 1;
     }
 
-    /** Returns the heap of an INSERT's listed rows, which its template does not count. */
+    /** Returns the heap of a write's listed rows, which its template does not count. */
     public long estimateListedRowBytes() {
-        if (listedInsert == null) {
+        if (listedWrite == null) {
             return 0;
         }
-        return listedInsert.literalValues != null
-                ? listedInsert.literalValues.getSizeBytes()
-                : listedInsert.rows.getSizeBytes();
+        return listedWrite.literalValues != null
+                ? listedWrite.literalValues.getSizeBytes()
+                : listedWrite.rows.getSizeBytes();
     }
 
     /** Returns the start of the text that the client sent. */
     public String getDisplayText() {
-        return listedInsert == null ? truncateText(statement) : listedInsert.displayText;
+        return listedWrite == null ? truncateText(statement) : listedWrite.displayText;
     }
 
     private static String truncateText(SharedStatement statement) {
@@ -205,7 +214,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     @Override
     public List<SqlType> getParameterTypes() {
-        return listedInsert == null ? parameterTypes : listedInsert.rows.getParameterTypes();
+        return listedWrite == null ? parameterTypes : listedWrite.rows.getParameterTypes();
     }
 
     @Override

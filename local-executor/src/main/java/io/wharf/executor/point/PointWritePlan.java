@@ -51,7 +51,7 @@ record PointWritePlan(Plan source, Plan rowPlan, @Nullable Lookup lookup) {
         return RowProgram.findInput(source) instanceof Plan.InputRelation input && input.hasListedRows();
     }
 
-    /** Returns the plan of many executions of an insert template. Its listed rows end with the number of each. */
+    /** Returns the plan of many executions of a template. Its listed rows end with the number of each. */
     PointWritePlan numberListedRows() {
         Plan.InputRelation input = (Plan.InputRelation) RowProgram.findInput(source);
         Plan rows = new Plan.InputRelation(

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a VALUES list of plain literals and parameters, as spans of the statement's text. An INSERT converts the spans
+ * The rows of a VALUES list of plain literals and parameters, as spans of the statement's text. A write converts the spans
  * to vectors as COPY does. Any other use gets syntax nodes, which are parsed on first access. Values are numbered row by row, from 0.
  */
 public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
@@ -20,9 +20,9 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
         DEFAULT,
         PARAMETER,
         BOOLEAN,
-        /** A number of up to 9 digits. */
+        
         INTEGER,
-        /** A number of up to 18 digits. */
+        
         BIGINT,
         DECIMAL,
         STRING,

@@ -55,6 +55,7 @@ final class BindContext {
     private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final List<ColumnDefinition> listedColumns = new ArrayList<>();
+ private boolean isSourceTemplate;
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();
@@ -268,6 +269,15 @@ final class BindContext {
         List<Symbol> columns = createSymbols(table.getColumnTypes());
         columnSymbols.addAll(columns);
         return new Plan.InputRelation(name, columns);
+    }
+
+    /** Makes the listed rows of a subquery stand for the relation of listed rows, whose types are those of their parameters. */
+    void markAsSourceTemplate() {
+        isSourceTemplate = true;
+    }
+
+    boolean isSourceTemplate() {
+        return isSourceTemplate;
     }
 
     /** See {@link BoundStatement#listedColumns}. */

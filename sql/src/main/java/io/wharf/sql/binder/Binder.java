@@ -74,7 +74,7 @@ public final class Binder {
             case QuerySyntax query -> bindQuery(context, query);
             case StatementSyntax.LockingQuery query -> RowLockBinder.bindLockingQuery(context, query);
             case WriteSyntax write -> WriteBinder.bindWrite(context, write);
-            case StatementSyntax.InsertTemplate template -> WriteBinder.bindInsertTemplate(context, template.insert());
+            case StatementSyntax.WriteTemplate template -> WriteBinder.bindTemplate(context, template);
             case StatementSyntax.UtilityStatement utility -> utility.command();
             case StatementSyntax.CopyStatement copy -> new CopyBinder(context, copy).bindCopy();
             case StatementSyntax.ExplainStatement explain ->

@@ -24,7 +24,7 @@ import java.util.Set;
  * @param literalSchemaNames the user schemas that qualify the {@code regclass} literals of the text itself
  * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
  * @param definitionPlans the bound forms of the stored views, defaults and checks that the command uses
- * @param listedColumns for an insert template, the table column that receives each column of the listed rows
+ * @param listedColumns for a template, the column that receives each column of the listed rows
  */
 public record BoundStatement(
         Command command,

@@ -53,7 +53,7 @@ final class InsertBinder {
         return bindOperation(insert, bindRows(insert), returning);
     }
 
-    /** Binds the {@code insert} of a {@link io.wharf.sql.ast.StatementSyntax.InsertTemplate}. */
+    /** Binds the {@code insert} of a {@link io.wharf.sql.ast.StatementSyntax.WriteTemplate}. */
     Operation bindTemplate(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
         List<ExpressionSyntax> row = ((QuerySyntax.ValuesList)
                         Objects.requireNonNull(insert.source()).body())

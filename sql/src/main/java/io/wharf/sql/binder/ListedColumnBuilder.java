@@ -56,10 +56,8 @@ final class ListedColumnBuilder {
     private SqlType chooseLiteralType(ListedRows.Kind kind, @Nullable SqlType castType) {
         return switch (kind) {
             case BOOLEAN -> SqlType.BOOLEAN;
-            case INTEGER -> chooseNumberType(SqlType.INTEGER);
-            case BIGINT -> chooseNumberType(SqlType.BIGINT);
-            case DECIMAL -> chooseNumberType(SqlType.NUMERIC);
-            default -> inferType(castType);
+ case INTEGER, BIGINT, DECIMAL -> chooseNumberType(ListedColumnTypes.getLiteralType(kind));
+default -> inferType(castType);
         };
     }
 

@@ -14,7 +14,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one execution of an INSERT, which are the only parameter of its template. It keeps the values as the client sent them,
+ * The rows of one execution of a write, which are the only parameter of its template. It keeps the values as the client sent them,
  * because the types of the columns can change until the commit. One thread at a time uses it.
  */
 public final class ListedValues implements ValueSizes.Sized {

@@ -36,22 +36,22 @@ public final class TypedRows {
     }
 
     /**
-     * Infers the types of the undeclared parameters of {@code insert}, whose listed rows are stored in {@code columns}. Returns null if the
+     * Infers the types of the undeclared parameters of {@code write}, whose listed rows are stored in {@code columns}. Returns null if the
      * types do not fit. Binding the syntax of the rows then gives the error.
      */
     public static @Nullable TypedRows inferTypes(
-            ParsedStatement insert,
+            ParsedStatement write,
             List<ColumnDefinition> columns,
             List<SqlType> declaredTypes,
             ZoneId literalTimeZone) {
-        ListedRows rows = Objects.requireNonNull(insert.findListedRows());
+        ListedRows rows = Objects.requireNonNull(write.listedRows());
         // The binder refuses some uses of a value that has lost its padding.
         if (rows.getCastTypes().stream().anyMatch(TextForms::isUnboundedChar)) {
             return null;
         }
         SqlType[] types = declaredTypes.toArray(new SqlType[Math.max(declaredTypes.size(), rows.getParameterCount())]);
         Arrays.fill(types, declaredTypes.size(), types.length, SqlType.UNKNOWN);
-        TypedRows typedRows = new TypedRows(rows, insert.endOffset() - insert.startOffset(), types, literalTimeZone);
+        TypedRows typedRows = new TypedRows(rows, write.endOffset() - write.startOffset(), types, literalTimeZone);
         try {
             if (rows.getParameterCount() > 0) {
                 typedRows.inferParameterTypes(typedRows.createBuilders(columns, 0, literalTimeZone));

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.WriteSyntax;
@@ -69,8 +70,13 @@ final class WriteBinder {
         return createWrite(context, target.getTable(), operation, commonTables::attachTo);
     }
 
-    /** Binds the {@code syntax} of an insert template, which has no WITH clause. */
-    static Write bindInsertTemplate(BindContext context, WriteSyntax syntax) {
+    static Write bindTemplate(BindContext context, StatementSyntax.WriteTemplate template) {
+        WriteSyntax syntax = template.write();
+        if (!template.insertsRows()) {
+            context.markAsSourceTemplate();
+            return bindWrite(context, syntax);
+        }
+        // Only a statement that starts with INSERT has listed rows, so there is no WITH clause.
         context.recordAbsentRows();
         TableDefinition table =
                 context.getRelations().resolveWrittenTable(syntax.target().name());

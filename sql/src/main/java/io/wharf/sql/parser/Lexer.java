@@ -39,9 +39,9 @@ final class Lexer {
     private int index;
     private int tokenOffset;
     private boolean startsStatement = true;
-    private boolean inInsert;
+    private String firstWord = "";
     private boolean expectsRows;
-    private boolean followsDot;
+    private String previousPunctuation = "";
 
     /** Reads {@code source} from {@code startOffset}. */
     Lexer(String source, int startOffset) {
@@ -121,10 +121,14 @@ final class Lexer {
     private Token readTokenOrRows() {
         Token rows = expectsRows ? readListedRows() : null;
         Token token = rows != null ? rows : readToken();
-        inInsert = startsStatement ? token.matches("insert") : inInsert;
+        firstWord = startsStatement ? token.text() : firstWord;
         startsStatement = token.matches(";");
-        expectsRows = inInsert && !followsDot && token.matches("values");
-        followsDot = token.matches(".");
+        expectsRows = token.matches("values") && switch (firstWord) {
+            case "insert" -> !previousPunctuation.equals(".");
+            case "update", "delete", "merge" -> previousPunctuation.equals("(");
+            default -> false;
+        };
+        previousPunctuation = token.kind() == TokenKind.PUNCTUATION ? token.text() : "";
         return token;
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import com.google.common.primitives.Longs;
 import com.google.common.base.Ascii;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -320,10 +321,8 @@ final class ListedRowScanner {
         int digitsOffset = index;
         int digitBits = scanDigits();
         int digitCount = index - digitsOffset;
-        kind = digitCount <= MAX_INTEGER_DIGITS
-                ? Kind.INTEGER
-                : digitCount <= MAX_BIGINT_DIGITS ? Kind.BIGINT : Kind.DECIMAL;
-        if (peekCharacter() == '.') {
+        kind = digitCount <= MAX_INTEGER_DIGITS ? Kind.INTEGER : classifyLongInteger(digitCount);
+if (peekCharacter() == '.') {
             index++;
             digitBits |= scanDigits();
             kind = Kind.DECIMAL;
@@ -332,7 +331,17 @@ final class ListedRowScanner {
             return false;
         }
         valueEndOffset = index;
-        return index - valueOffset <= MAX_NUMBER_LENGTH && !(negative && digitBits == 0);
+        return index - valueOffset <= MAX_NUMBER_LENGTH && !(negative && digitBits == 0) && (digitCount <= MAX_INTEGER_DIGITS || characters[digitsOffset] != '0');
+    }
+
+    private Kind classifyLongInteger(int digitCount) {
+        if (digitCount == MAX_INTEGER_DIGITS + 1) {
+            long value = Long.parseLong(source, valueOffset, index, 10);
+            return value == (int) value ? Kind.INTEGER : Kind.BIGINT;
+        }
+        boolean fits = digitCount <= MAX_BIGINT_DIGITS
+                || (digitCount == MAX_BIGINT_DIGITS + 1 && Longs.tryParse(source.substring(valueOffset, index)) != null);
+        return fits ? Kind.BIGINT : Kind.DECIMAL;
     }
 
     private boolean scanExponent() {

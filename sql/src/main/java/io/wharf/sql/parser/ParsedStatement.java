@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import java.util.Objects;
 import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.StatementSyntax;
@@ -8,9 +9,12 @@ import io.wharf.sql.command.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One statement, which spans {@code source} from {@code startOffset} up to {@code endOffset}. The first statement has the {@code notices} of the whole source. */
+/** One statement, which spans {@code source} from {@code startOffset} up to {@code endOffset}. The first statement has the {@code notices} of the whole source.
+ *
+ * @param listedRows the only list of plain values in a write that has no parameter elsewhere, otherwise null
+ */
 public record ParsedStatement(
-        StatementSyntax syntax, String source, int startOffset, int endOffset, List<String> notices) {
+        StatementSyntax syntax, String source, int startOffset, int endOffset, List<String> notices, @Nullable ListedRows listedRows) {
     public String getText() {
         return source.substring(startOffset, endOffset);
     }
@@ -20,21 +24,20 @@ public record ParsedStatement(
         return syntax instanceof StatementSyntax.UtilityStatement(Command.Utility utility) ? utility : null;
     }
 
-    /** Returns the rows of an INSERT that inserts exactly a list of plain values and has no parameter elsewhere, otherwise null. */
-    public @Nullable ListedRows findListedRows() {
-        return syntax instanceof WriteSyntax write
-                        && write.operation() instanceof WriteSyntax.Insert insert
-                        && insert.source() != null
-                        && insert.source().isBare()
-                        && insert.source().body() instanceof QuerySyntax.ValuesList values
-                        && values.rows() instanceof ListedRows rows
-                        && source.indexOf('$', rows.getText().endOffset(), endOffset) < 0
-                ? rows
-                : null;
+    /** Returns whether the statement is an INSERT of exactly {@link #listedRows}, whose values then get the types of its columns. */
+    public boolean insertsListedRows() {
+        return listedRows != null
+                && syntax instanceof WriteSyntax write
+                && write.operation() instanceof WriteSyntax.Insert insert
+                && insert.source() != null
+                && insert.source().isBare()
+                && insert.source().body() instanceof QuerySyntax.ValuesList values
+                && values.rows() instanceof ListedRows;
     }
 
-    /** Returns the text of the {@link StatementSyntax.InsertTemplate}. {@code rows} is the result of {@link #findListedRows}. */
-    public String formatInsertTemplate(ListedRows rows) {
+    /** Returns the text of the {@link StatementSyntax.WriteTemplate} of a statement with {@link #listedRows}. */
+    public String formatTemplate() {
+        ListedRows rows = Objects.requireNonNull(listedRows);
         StringBuilder text =
                 new StringBuilder().append(source, startOffset, rows.getText().startOffset());
         for (int index = 0; index < rows.getColumnCount(); index++) {

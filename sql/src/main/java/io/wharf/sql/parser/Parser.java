@@ -53,7 +53,8 @@ public final class Parser {
         while (tokens.peek().kind() != TokenKind.END) {
             if (!tokens.accept(";")) {
                 int startOffset = tokens.getOffset();
-                StatementSyntax syntax =
+ int startIndex = tokens.getIndex();
+ StatementSyntax syntax =
                         parser.queries.applyLockingClause(parser.queries.applyIntoClause(parser.parseStatement()));
                 if (!tokens.isAtStatementEnd()) {
                     throw tokens.createSyntaxError();
@@ -63,7 +64,7 @@ public final class Parser {
                         sql,
                         startOffset,
                         tokens.getEndOffset(),
-                        statements.isEmpty() ? List.copyOf(tokens.getNotices()) : List.of()));
+                        statements.isEmpty() ? List.copyOf(tokens.getNotices()) : List.of(), syntax instanceof WriteSyntax ? tokens.findOnlyListedRows(startIndex) : null));
             }
         }
         return statements;
@@ -98,10 +99,11 @@ public final class Parser {
         return new Lexer(sql, offset).tokenize(offset + 1).getFirst().text();
     }
 
-    /** Parses a result of {@link ParsedStatement#formatInsertTemplate}. */
-    public static ParsedStatement parseInsertTemplate(String sql) {
-        WriteSyntax insert = (WriteSyntax) parseStatements(sql).getFirst().syntax();
-        return new ParsedStatement(new StatementSyntax.InsertTemplate(insert), sql, 0, sql.length(), List.of());
+    /** Parses a result of {@link ParsedStatement#formatTemplate}. */
+    public static ParsedStatement parseTemplate(String sql, boolean insertsRows) {
+        ParsedStatement write = parseStatements(sql).getFirst();
+        StatementSyntax template = new StatementSyntax.WriteTemplate((WriteSyntax) write.syntax(), insertsRows);
+        return new ParsedStatement(template, sql, 0, sql.length(), List.of(), null);
     }
 
     /** Parses the rows of a VALUES list, which span {@code sql} between the offsets. */

@@ -13,7 +13,7 @@ enum TokenKind {
     PARAMETER,
     OPERATOR,
     PUNCTUATION,
-    /** All rows of a VALUES list of plain literals and parameters in an INSERT. */
+    /** All rows of a VALUES list of plain literals and parameters in a write. */
     LISTED_ROWS,
     END
 }

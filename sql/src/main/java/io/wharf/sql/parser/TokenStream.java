@@ -41,6 +41,20 @@ final class TokenStream {
         return peek().kind() == TokenKind.LISTED_ROWS ? lexer.getListedRows(next()) : null;
     }
 
+    /** Returns the rows of the only LISTED_ROWS among the tokens consumed since {@code startIndex}, or null if those have a parameter. */
+    @Nullable
+    ListedRows findOnlyListedRows(int startIndex) {
+        ListedRows rows = null;
+        for (int tokenIndex = startIndex; tokenIndex < index; tokenIndex++) {
+            TokenKind kind = tokens[tokenIndex].kind();
+            if (kind == TokenKind.PARAMETER || (kind == TokenKind.LISTED_ROWS && rows != null)) {
+                return null;
+            }
+            rows = kind == TokenKind.LISTED_ROWS ? lexer.getListedRows(tokens[tokenIndex]) : rows;
+        }
+        return rows;
+    }
+
     Token peek() {
         return tokens[index];
     }

@@ -53,7 +53,7 @@ public sealed interface Plan {
 
     /** Rows that the caller supplies by {@code name} at execution time, such as a system view. */
     record InputRelation(String name, List<Symbol> outputs) implements Plan {
-        /** The name of the rows that the text and the parameters of an INSERT list. They are the same in each run of an execution. */
+        /** The name of the rows that the text and the parameters of a write list. They are the same in each run of an execution. */
         public static final String LISTED_ROWS_NAME = "listed_rows";
 
         public boolean hasListedRows() {

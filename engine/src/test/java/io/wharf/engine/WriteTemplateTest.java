@@ -1,5 +1,7 @@
 package io.wharf.engine;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -23,8 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An INSERT whose rows are data must behave as one whose rows are expressions. A comment after VALUES selects the latter. */
-class InsertTemplateTest extends EngineTestBase {
+/** A write whose rows are data must behave as one whose rows are expressions. A comment after VALUES selects the latter. */
+class WriteTemplateTest extends EngineTestBase {
     /** Types among which many casts exist, with texts that are valid for some of them. */
     private record TypeFamily(List<String> types, List<String> texts) {
         TypeFamily(String types, String texts) {
@@ -55,14 +57,21 @@ class InsertTemplateTest extends EngineTestBase {
             "ON CONFLICT (id) DO UPDATE SET a = excluded.a, b = coalesce(excluded.b, t.b)",
             "ON CONFLICT (id) DO UPDATE SET a = excluded.a WHERE t.b IS NULL");
 
+    private static final List<String> SUBQUERY_WRITES = List.of(
+            "UPDATE t SET d = concat(v.a, pg_typeof(v.a)::text, v.c, pg_typeof(v.c)::text) FROM %s WHERE t.id = v.id %% 5 RETURNING t.id, d, v.b::text",
+            "MERGE INTO t USING %s ON t.id = v.id WHEN MATCHED THEN UPDATE SET a = v.a WHEN NOT MATCHED THEN INSERT VALUES (v.id, v.a, v.b) RETURNING t.id, t.a::text, t.b::text",
+            "DELETE FROM t USING %s WHERE t.id = v.id AND v.a IS NOT NULL RETURNING t.id, v.b::text, pg_typeof(v.b)::text",
+            "INSERT INTO t (id, a, d) SELECT id, a, b FROM %s ORDER BY id DESC ON CONFLICT DO NOTHING RETURNING id, a::text, d");
+
     private static final class Insert {
         final List<SqlType> declaredTypes = new ArrayList<>();
         final List<String> parameterTexts = new ArrayList<>();
         final BitSet binaryIndexes = new BitSet();
     }
 
-    @Test
-    void listedRowsEqualBoundRows() {
+    @ParameterizedTest
+ @ValueSource(booleans = {false, true})
+ void listedRowsEqualBoundRows(boolean inSubquery) {
         Random random = new Random(Long.getLong("wharf.seed", 1));
         local.execute("SET TimeZone = 'Europe/Berlin'");
         int acceptedCount = 0;
@@ -75,15 +84,16 @@ class InsertTemplateTest extends EngineTestBase {
                             .replace("bpchar", "char(4)"));
             for (int iteration = 0; iteration < 60; iteration++) {
                 Insert insert = new Insert();
-                String rows = drawRows(random, family, insert) + draw(random, CLAUSES)
-                        + " RETURNING id, a::text, b::text, c, d";
-                List<String> expected = runInsert("INSERT INTO t (id, a, b, c) VALUES/**/" + rows, insert);
-                assertThat(runInsert("INSERT INTO t (id, a, b, c) VALUES    " + rows, insert))
+                String rows = drawRows(random, family, insert);
+                String sql = inSubquery
+                        ? draw(random, SUBQUERY_WRITES).formatted("(VALUES    " + rows.replace("DEFAULT", "NULL") + ") v (id, a, b, c)")
+                        : "INSERT INTO t (id, a, b, c) VALUES    %s%s RETURNING id, a::text, b::text, c, d".formatted(rows, draw(random, CLAUSES));
+                List<String> expected = runInsert(sql.replace("VALUES    ", "VALUES/**/"), insert);
+                assertThat(runInsert(sql, insert))
                         .as(
-                                "%s with %s of %s, binary %s, table %d",
-                                rows, insert.parameterTexts, insert.declaredTypes, insert.binaryIndexes, tableIndex)
+                                "%s with %s of %s, binary %s, table %d", sql, insert.parameterTexts, insert.declaredTypes, insert.binaryIndexes, tableIndex)
                         .isEqualTo(expected);
-                acceptedCount += expected.getLast().startsWith("INSERT") ? 1 : 0;
+                acceptedCount += expected.getLast().matches("[A-Z]+[ 0-9]+") ? 1 : 0;
             }
             local.execute("ROLLBACK");
         }
@@ -102,6 +112,8 @@ class InsertTemplateTest extends EngineTestBase {
                                 getPlan(
                                         "/* a */ INSERT INTO accounts VALUES (1, NULL), (2, E'3'), (('4'::int8), CAST($1 AS int)) -- b")))
                 .containsOnly(plan);
+        String update = "UPDATE accounts SET balance = b FROM (VALUES %s) v (a, b) WHERE id = a";
+        assertThat(getPlan(update.formatted("($1, $2), ($3, 4)"), SqlType.INTEGER)).isSameAs(getPlan(update.formatted("(1, 2)")));
     }
 
     @Test
