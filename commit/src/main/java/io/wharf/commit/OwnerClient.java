@@ -46,7 +46,7 @@ final class OwnerClient {
     private final NodeServices node;
     private volatile Suspicion suspicion = new Suspicion(0, 0);
     private volatile long ownerMaxTailBytes;
- private volatile long undecidedUntilNanos = System.nanoTime();
+    private volatile long undecidedUntilNanos = System.nanoTime();
 
     OwnerClient(DatabaseRecord database, NodeServices node) {
         this.database = database;
@@ -68,9 +68,9 @@ final class OwnerClient {
                     : callOwner(lease, addressedRequest, timeout).join();
             if (response.getStatus() != Status.NOT_OWNER) {
                 if (response.getStatus() == Status.OK) {
- ownerMaxTailBytes = response.getMaxTailBytes();
- }
- return new Exchange(addressedRequest, response);
+                    ownerMaxTailBytes = response.getMaxTailBytes();
+                }
+                return new Exchange(addressedRequest, response);
             }
             Lease newLease = getLease(node.membership().refreshTopology(RETRY_INTERVAL));
             if (newLease.equals(lease)) {

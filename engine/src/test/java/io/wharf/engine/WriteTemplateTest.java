@@ -1,7 +1,5 @@
 package io.wharf.engine;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -24,6 +22,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write whose rows are data must behave as one whose rows are expressions. A comment after VALUES selects the latter. */
 class WriteTemplateTest extends EngineTestBase {
@@ -70,8 +70,8 @@ class WriteTemplateTest extends EngineTestBase {
     }
 
     @ParameterizedTest
- @ValueSource(booleans = {false, true})
- void listedRowsEqualBoundRows(boolean inSubquery) {
+    @ValueSource(booleans = {false, true})
+    void listedRowsEqualBoundRows(boolean inSubquery) {
         Random random = new Random(Long.getLong("wharf.seed", 1));
         local.execute("SET TimeZone = 'Europe/Berlin'");
         int acceptedCount = 0;
@@ -86,12 +86,15 @@ class WriteTemplateTest extends EngineTestBase {
                 Insert insert = new Insert();
                 String rows = drawRows(random, family, insert);
                 String sql = inSubquery
-                        ? draw(random, SUBQUERY_WRITES).formatted("(VALUES    " + rows.replace("DEFAULT", "NULL") + ") v (id, a, b, c)")
-                        : "INSERT INTO t (id, a, b, c) VALUES    %s%s RETURNING id, a::text, b::text, c, d".formatted(rows, draw(random, CLAUSES));
+                        ? draw(random, SUBQUERY_WRITES)
+                                .formatted("(VALUES    " + rows.replace("DEFAULT", "NULL") + ") v (id, a, b, c)")
+                        : "INSERT INTO t (id, a, b, c) VALUES    %s%s RETURNING id, a::text, b::text, c, d"
+                                .formatted(rows, draw(random, CLAUSES));
                 List<String> expected = runInsert(sql.replace("VALUES    ", "VALUES/**/"), insert);
                 assertThat(runInsert(sql, insert))
                         .as(
-                                "%s with %s of %s, binary %s, table %d", sql, insert.parameterTexts, insert.declaredTypes, insert.binaryIndexes, tableIndex)
+                                "%s with %s of %s, binary %s, table %d",
+                                sql, insert.parameterTexts, insert.declaredTypes, insert.binaryIndexes, tableIndex)
                         .isEqualTo(expected);
                 acceptedCount += expected.getLast().matches("[A-Z]+[ 0-9]+") ? 1 : 0;
             }
@@ -113,7 +116,8 @@ class WriteTemplateTest extends EngineTestBase {
                                         "/* a */ INSERT INTO accounts VALUES (1, NULL), (2, E'3'), (('4'::int8), CAST($1 AS int)) -- b")))
                 .containsOnly(plan);
         String update = "UPDATE accounts SET balance = b FROM (VALUES %s) v (a, b) WHERE id = a";
-        assertThat(getPlan(update.formatted("($1, $2), ($3, 4)"), SqlType.INTEGER)).isSameAs(getPlan(update.formatted("(1, 2)")));
+        assertThat(getPlan(update.formatted("($1, $2), ($3, 4)"), SqlType.INTEGER))
+                .isSameAs(getPlan(update.formatted("(1, 2)")));
     }
 
     @Test
@@ -138,6 +142,16 @@ class WriteTemplateTest extends EngineTestBase {
         assertThat(local.query("TABLE t")).containsExactly("007|1.5", "08|2.25");
         local.execute("DROP TABLE t; CREATE TABLE t (a text, b date)");
         TestSession.expectError(() -> local.execute(statement, parameters.toArray()), "42804");
+    }
+
+    @Test
+    void doesNotCopyRepeatedParameterForEachRow() {
+        PreparedStatement statement = prepare("INSERT INTO accounts VALUES (3, $1), (4, $1)", List.of());
+        Insert insert = new Insert();
+        insert.parameterTexts.add("7");
+        assertThat(statement.tryDecodeParameters(encodeParameters(insert, statement.getParameterTypes())))
+                .isNull();
+        assertThat(local.execute(statement, 7L).tag()).isEqualTo("INSERT 0 2");
     }
 
     @Test

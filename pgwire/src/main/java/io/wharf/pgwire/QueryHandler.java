@@ -128,8 +128,9 @@ final class QueryHandler implements AutoCloseable {
         String name = reader.readString();
         String sql = reader.readString();
         int declaredCount = reader.readUnsignedShort();
- List<SqlType> parameterTypes = new ArrayList<>(Math.min(declaredCount, reader.getRemainingLength() / Integer.BYTES));
- while (parameterTypes.size() < declaredCount) {
+        List<SqlType> parameterTypes =
+                new ArrayList<>(Math.min(declaredCount, reader.getRemainingLength() / Integer.BYTES));
+        while (parameterTypes.size() < declaredCount) {
             int oid = reader.readInt();
             parameterTypes.add(
                     oid == 0

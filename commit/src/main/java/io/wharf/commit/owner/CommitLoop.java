@@ -47,7 +47,7 @@ final class CommitLoop {
     private final Executor executor;
     private final Ticker ticker;
     private final long stallTimeoutNanos;
- private final long maxTailBytes;
+    private final long maxTailBytes;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition stateChanged = lock.newCondition();
 
@@ -78,7 +78,7 @@ final class CommitLoop {
         this.durableEntryListener = durableEntryListener;
         this.executor = executor;
         this.ticker = environment.ticker();
- this.maxTailBytes = environment.options().maxTailBytes();
+        this.maxTailBytes = environment.options().maxTailBytes();
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
         this.validator = validator;
         this.queue = new RequestQueue(ticker);
@@ -234,7 +234,10 @@ final class CommitLoop {
         for (int index = 0; index < batch.size(); index++) {
             batch.get(index)
                     .response()
-                    .complete(decision.responses().get(index).toBuilder().setVersion(version).setMaxTailBytes(maxTailBytes).build());
+                    .complete(decision.responses().get(index).toBuilder()
+                            .setVersion(version)
+                            .setMaxTailBytes(maxTailBytes)
+                            .build());
         }
         return true;
     }

@@ -1,6 +1,5 @@
 package io.wharf.data.format;
 
-import io.wharf.data.vector.DecimalSlots;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
@@ -15,6 +14,7 @@ import io.wharf.data.TypeModifiers;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
@@ -68,7 +68,8 @@ public final class BinaryFormat {
             builder.appendBytes(bytes, offset, length);
         } else if (type.kind() == TypeKind.DOUBLE && length == Double.BYTES) {
             builder.appendDouble(Double.longBitsToDouble(Long.reverseBytes(ByteWords.readWord(bytes, offset))));
-        } else if (type.kind() != TypeKind.NUMERIC || !tryAppendSlot(BinaryNumeric.parseSlot(bytes, offset, length), builder)) {
+        } else if (type.kind() != TypeKind.NUMERIC
+                || !tryAppendSlot(BinaryNumeric.parseSlot(bytes, offset, length), builder)) {
             builder.appendValue(parseValue(bytes, offset, length, type));
         }
     }

@@ -1,8 +1,8 @@
 package io.wharf.data.format;
 
-import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.DecimalSlots;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -15,7 +15,7 @@ final class BinaryNumeric {
     private static final int NON_FINITE = 0xC000;
     private static final int MAX_SCALE = 0x3FFF;
     private static final int MAX_WORDS_IN_LONG = 4;
- private static final int HEADER_BYTES = 4 * Short.BYTES;
+    private static final int HEADER_BYTES = 4 * Short.BYTES;
 
     private BinaryNumeric() {}
 
@@ -39,14 +39,18 @@ final class BinaryNumeric {
     /** Returns the value as one of {@link DecimalSlots}, or NO_SLOT if only {@link #readNumeric} can read or reject it. */
     static long parseSlot(byte[] bytes, int offset, int length) {
         int wordCount = (length - HEADER_BYTES) / Short.BYTES;
-        if (length < HEADER_BYTES || wordCount > MAX_WORDS_IN_LONG || length != HEADER_BYTES + Short.BYTES * readWord(bytes, offset)) {
+        if (length < HEADER_BYTES
+                || wordCount > MAX_WORDS_IN_LONG
+                || length != HEADER_BYTES + Short.BYTES * readWord(bytes, offset)) {
             return DecimalSlots.NO_SLOT;
         }
         int sign = readWord(bytes, offset + 2 * Short.BYTES);
         int scale = readWord(bytes, offset + 3 * Short.BYTES);
         // The words, read as an integer, times 10 to this power are the unscaled value.
         int exponent = ((short) readWord(bytes, offset + Short.BYTES) - wordCount + 1) * DIGITS_PER_WORD + scale;
-        if ((sign & ~NEGATIVE) != 0 || exponent <= -DIGITS_PER_WORD || wordCount * DIGITS_PER_WORD + exponent > SqlType.MAX_SHORT_NUMERIC_PRECISION) {
+        if ((sign & ~NEGATIVE) != 0
+                || exponent <= -DIGITS_PER_WORD
+                || wordCount * DIGITS_PER_WORD + exponent > SqlType.MAX_SHORT_NUMERIC_PRECISION) {
             return DecimalSlots.NO_SLOT;
         }
         long value = 0;

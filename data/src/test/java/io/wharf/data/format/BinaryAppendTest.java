@@ -1,6 +1,7 @@
 package io.wharf.data.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.VectorBuilder;
@@ -14,7 +15,13 @@ class BinaryAppendTest {
     @Test
     void appendedNumericEqualsParsedNumeric() {
         Random random = new Random(1);
-        List<SqlType> types = List.of(SqlType.NUMERIC, SqlType.createNumeric(6, 2), SqlType.createNumeric(18, 9), SqlType.createNumeric(3, 0), SqlType.createNumeric(30, 4), SqlType.DOUBLE);
+        List<SqlType> types = List.of(
+                SqlType.NUMERIC,
+                SqlType.createNumeric(6, 2),
+                SqlType.createNumeric(18, 9),
+                SqlType.createNumeric(3, 0),
+                SqlType.createNumeric(30, 4),
+                SqlType.DOUBLE);
         for (int iteration = 0; iteration < 50_000; iteration++) {
             OutputBuffer output = new OutputBuffer(0);
             int wordCount = random.nextInt(6);
@@ -31,7 +38,8 @@ class BinaryAppendTest {
             SqlType type = types.get(random.nextInt(types.size()));
             assertThat(readOutcome(type, builder -> BinaryFormat.appendValue(bytes, 0, length, builder)))
                     .as("%s as %s", HexFormat.of().formatHex(bytes, 0, length), type)
-                    .isEqualTo(readOutcome(type, builder -> builder.appendValue(BinaryFormat.parseValue(bytes, 0, length, type))));
+                    .isEqualTo(readOutcome(
+                            type, builder -> builder.appendValue(BinaryFormat.parseValue(bytes, 0, length, type))));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.engine.statement;
 
-import java.util.ArrayList;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
@@ -12,6 +11,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
@@ -186,7 +186,9 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         for (BoundPlan oldPlan : plans) {
             totalBytes += oldPlan.estimateSizeBytes();
             if (keptPlans.size() < MIN_KEPT_PLAN_COUNT
-                    || (keptPlans.size() < MAX_PLAN_COUNT && totalBytes <= MAX_PLAN_BYTES && oldPlan.isValidFor(environment))) {
+                    || (keptPlans.size() < MAX_PLAN_COUNT
+                            && totalBytes <= MAX_PLAN_BYTES
+                            && oldPlan.isValidFor(environment))) {
                 keptPlans.add(oldPlan);
             } else {
                 addedBytes -= oldPlan.estimateSizeBytes();

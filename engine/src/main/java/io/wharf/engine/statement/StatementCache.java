@@ -95,7 +95,8 @@ public final class StatementCache {
         if (cached != null) {
             return cached.statements().getFirst();
         }
-        SharedStatement template = new SharedStatement(Parser.parseTemplate(key.sql(), write.getSyntax().insertsListedRows()), executor);
+        SharedStatement template = new SharedStatement(
+                Parser.parseTemplate(key.sql(), write.getSyntax().insertsListedRows()), executor);
         return rows.getParameterCount() > 0 || recordText(key)
                 ? addStatements(key, List.of(template)).getFirst()
                 : template;

@@ -1,6 +1,5 @@
 package io.wharf.engine.statement;
 
-import io.wharf.sql.binder.ListedColumnTypes;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -11,6 +10,7 @@ import io.wharf.engine.api.SqlSession;
 import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.ListedColumnTypes;
 import io.wharf.sql.binder.ListedValues;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.binder.TypedRows;
@@ -78,12 +78,15 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         try {
             ListedRows rows = statement.getSyntax().listedRows();
             if (rows != null) {
-                List<SqlType> columnTypes = statement.getSyntax().insertsListedRows() ? List.of() : ListedColumnTypes.findCommonTypes(rows, declaredTypes);
+                List<SqlType> columnTypes = statement.getSyntax().insertsListedRows()
+                        ? List.of()
+                        : ListedColumnTypes.findCommonTypes(rows, declaredTypes);
                 if (columnTypes != null) {
-                    handle = new StatementHandle(cache.parseTemplate(databaseId, statement, rows), environment, columnTypes, history)
-                        .tryAddRows(statement, environment, declaredTypes);
+                    handle = new StatementHandle(
+                                    cache.parseTemplate(databaseId, statement, rows), environment, columnTypes, history)
+                            .tryAddRows(statement, environment, declaredTypes);
                 }
-} else if (declaredTypes.isEmpty() && !statement.isCached()) {
+            } else if (declaredTypes.isEmpty() && !statement.isCached()) {
                 ExtractedLiterals literals = ExtractedLiterals.tryExtract(statement.getSyntax());
                 SharedStatement form = literals == null ? null : cache.findRecurringForm(databaseId, literals);
                 if (literals != null && form != null) {
@@ -107,12 +110,13 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     private @Nullable StatementHandle tryAddRows(
             SharedStatement write, BindEnvironment environment, List<SqlType> declaredTypes) {
         List<ColumnDefinition> columns = plan.getBoundStatement().listedColumns();
- if (columns.isEmpty()) {
- return null;
- }
- TypedRows rows =
-                TypedRows.inferTypes(write.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
-        if (rows == null || !(write.getSyntax().insertsListedRows() || isPointWrite(rows))) { return null; }
+        if (columns.isEmpty()) {
+            return null;
+        }
+        TypedRows rows = TypedRows.inferTypes(write.getSyntax(), columns, declaredTypes, environment.literalTimeZone());
+        if (rows == null || !(write.getSyntax().insertsListedRows() || isPointWrite(rows))) {
+            return null;
+        }
         ListedValues literalValues = null;
         if (rows.getParameterTypes().isEmpty()) {
             literalValues = new ListedValues(rows, List.of());
@@ -124,7 +128,11 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     /** The executors plan other joins with the values of their rows. */
     private boolean isPointWrite(TypedRows rows) {
-        return plan.getQueries().findPointWrite().filter(write -> write.findMaxRowCount(List.of(new ListedValues(rows, List.of()))).isPresent()).isPresent();
+        return plan.getQueries()
+                .findPointWrite()
+                .filter(write -> write.findMaxRowCount(List.of(new ListedValues(rows, List.of())))
+                        .isPresent())
+                .isPresent();
     }
 
     /** Returns null for a plan on system relations or past versions, where the binder resolves some literals itself. */

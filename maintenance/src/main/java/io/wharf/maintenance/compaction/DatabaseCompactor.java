@@ -72,8 +72,8 @@ final class DatabaseCompactor {
     /** Tails are sealed early when together they reach this fraction of the limit at which writes are refused. */
     private static final double TAIL_PRESSURE_FRACTION = 0.25;
 
-/** The owner's limit counts only up to this multiple of this node's, whose heap holds the rows too. */
- private static final int MAX_LIMIT_RATIO = 2;
+    /** The owner's limit counts only up to this multiple of this node's, whose heap holds the rows too. */
+    private static final int MAX_LIMIT_RATIO = 2;
 
     private static final class TableProgress {
         final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
@@ -246,7 +246,8 @@ final class DatabaseCompactor {
 
     /** Returns whether the database's {@code tailBytes} are large, and {@code sizeBytes} of them is at least one table's share. */
     private boolean isUnderPressure(long tailBytes, long sizeBytes) {
-        long pressureBytes = (long) (Math.min(database.getMaxTailBytes(), MAX_LIMIT_RATIO * maxTailBytes) * TAIL_PRESSURE_FRACTION);
+        long pressureBytes =
+                (long) (Math.min(database.getMaxTailBytes(), MAX_LIMIT_RATIO * maxTailBytes) * TAIL_PRESSURE_FRACTION);
         return tailBytes > pressureBytes && sizeBytes >= pressureBytes / tables.size();
     }
 

@@ -20,9 +20,9 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
         DEFAULT,
         PARAMETER,
         BOOLEAN,
-        
+
         INTEGER,
-        
+
         BIGINT,
         DECIMAL,
         STRING,

@@ -41,6 +41,6 @@ public sealed interface StatementSyntax
     record DeclareStatement(String cursorName, boolean withHold, QuerySyntax query) implements StatementSyntax {}
 
     /** A write whose only VALUES row stands for any number of rows. Each of its parameters is a column of the relation of listed rows.
- * {@code coalesce($n, DEFAULT)} marks a column in which some rows have DEFAULT. Its values are followed by a column of flags for those rows. */
+     * {@code coalesce($n, DEFAULT)} marks a column in which some rows have DEFAULT. Its values are followed by a column of flags for those rows. */
     record WriteTemplate(WriteSyntax write, boolean insertsRows) implements StatementSyntax {}
 }

@@ -55,7 +55,7 @@ final class BindContext {
     private final SchemaHistory history;
     private final List<Long> scannedTableIds = new ArrayList<>();
     private final List<ColumnDefinition> listedColumns = new ArrayList<>();
- private boolean isSourceTemplate;
+    private boolean isSourceTemplate;
     private final Set<String> inputRelationNames = new LinkedHashSet<>();
     private final Set<String> roleNames = new LinkedHashSet<>();
     private final IdentityHashMap<QuerySyntax, String> subqueryNames = new IdentityHashMap<>();

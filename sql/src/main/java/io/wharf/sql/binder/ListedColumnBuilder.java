@@ -56,8 +56,8 @@ final class ListedColumnBuilder {
     private SqlType chooseLiteralType(ListedRows.Kind kind, @Nullable SqlType castType) {
         return switch (kind) {
             case BOOLEAN -> SqlType.BOOLEAN;
- case INTEGER, BIGINT, DECIMAL -> chooseNumberType(ListedColumnTypes.getLiteralType(kind));
-default -> inferType(castType);
+            case INTEGER, BIGINT, DECIMAL -> chooseNumberType(ListedColumnTypes.getLiteralType(kind));
+            default -> inferType(castType);
         };
     }
 

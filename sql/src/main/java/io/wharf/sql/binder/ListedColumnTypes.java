@@ -6,7 +6,6 @@ import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.ListedRows.Kind;
 import io.wharf.sql.function.TypeResolution;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +17,16 @@ public final class ListedColumnTypes {
     /** Returns null if the types do not match, or if only the binder can resolve them. */
     public static @Nullable List<SqlType> findCommonTypes(ListedRows rows, List<SqlType> declaredTypes) {
         List<SqlType> commonTypes = new ArrayList<>();
-        BitSet usedParameters = new BitSet();
+
         for (int columnIndex = 0; columnIndex < rows.getColumnCount(); columnIndex++) {
-            List<SqlType> types = listDistinctTypes(rows, columnIndex, declaredTypes, usedParameters);
-            SqlType type = types == null ? null : TypeResolution.findCommonType(types).orElse(null);
+            List<SqlType> types = listDistinctTypes(rows, columnIndex, declaredTypes);
+            SqlType type =
+                    types == null ? null : TypeResolution.findCommonType(types).orElse(null);
             // The modifiers of these depend on the values.
-            if (type == null || type.kind() == TypeKind.CHAR || type.kind() == TypeKind.OID || TextForms.isUnboundedChar(type)) {
+            if (type == null
+                    || type.kind() == TypeKind.CHAR
+                    || type.kind() == TypeKind.OID
+                    || TextForms.isUnboundedChar(type)) {
                 return null;
             }
             commonTypes.add(type);
@@ -31,7 +34,8 @@ public final class ListedColumnTypes {
         return commonTypes;
     }
 
-    private static @Nullable List<SqlType> listDistinctTypes(ListedRows rows, int columnIndex, List<SqlType> declaredTypes, BitSet usedParameters) {
+    private static @Nullable List<SqlType> listDistinctTypes(
+            ListedRows rows, int columnIndex, List<SqlType> declaredTypes) {
         List<SqlType> types = new ArrayList<>();
         for (int valueIndex = columnIndex; valueIndex < rows.getValueCount(); valueIndex += rows.getColumnCount()) {
             Kind kind = rows.getKind(valueIndex);
@@ -40,10 +44,7 @@ public final class ListedColumnTypes {
                 return null;
             } else if (kind == Kind.PARAMETER) {
                 int index = rows.getParameterIndex(valueIndex);
-                if (usedParameters.get(index)) {
-                    return null;
-                }
-                usedParameters.set(index);
+
                 type = index < declaredTypes.size() ? declaredTypes.get(index) : type;
             }
             SqlType castType = rows.findCastType(valueIndex);

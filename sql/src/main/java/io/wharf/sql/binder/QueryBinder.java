@@ -1,15 +1,15 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.ColumnDefinition;
-import io.wharf.sql.ast.ListedRows;
-import io.wharf.sql.plan.Symbol;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,7 +84,9 @@ final class QueryBinder {
                 .toList();
         rows.replaceAll(row -> context.getCoercions().coerceArguments(row, types));
         return BoundQuery.of(
-                context.isSourceTemplate() && values.rows() instanceof ListedRows ? createListedRelation(context, context.createDerivedSymbols(types, rows)) : new Plan.Values(context.createDerivedSymbols(types, rows), rows),
+                context.isSourceTemplate() && values.rows() instanceof ListedRows
+                        ? createListedRelation(context, context.createDerivedSymbols(types, rows))
+                        : new Plan.Values(context.createDerivedSymbols(types, rows), rows),
                 IntStream.rangeClosed(1, columnCount)
                         .mapToObj(number -> "column" + number)
                         .toList());
@@ -93,7 +95,8 @@ final class QueryBinder {
     private static Plan createListedRelation(BindContext context, List<Symbol> symbols) {
         List<ColumnDefinition> columns = context.getListedColumns();
         columns.clear();
-        symbols.forEach(symbol -> columns.add(new ColumnDefinition(columns.size(), "column" + (columns.size() + 1), symbol.type(), false)));
+        symbols.forEach(symbol -> columns.add(
+                new ColumnDefinition(columns.size(), "column" + (columns.size() + 1), symbol.type(), false)));
         return new Plan.InputRelation(Plan.InputRelation.LISTED_ROWS_NAME, symbols);
     }
 

@@ -53,8 +53,9 @@ public final class TypedRows {
         Arrays.fill(types, declaredTypes.size(), types.length, SqlType.UNKNOWN);
         TypedRows typedRows = new TypedRows(rows, write.endOffset() - write.startOffset(), types, literalTimeZone);
         try {
-            if (rows.getParameterCount() > 0) {
-                typedRows.inferParameterTypes(typedRows.createBuilders(columns, 0, literalTimeZone));
+            if (rows.getParameterCount() > 0
+                    && !typedRows.tryInferParameterTypes(typedRows.createBuilders(columns, 0, literalTimeZone))) {
+                return null;
             }
         } catch (WharfException _) {
             return null;
@@ -67,12 +68,17 @@ public final class TypedRows {
         return typedRows;
     }
 
-    /** Also checks the literals, whose errors precede the execution. */
-    private void inferParameterTypes(@Nullable ListedColumnBuilder[] builders) {
+    /** Also checks the literals, whose errors precede the execution. Returns false if a parameter is repeated, because the vectors could then be far larger than the message. */
+    private boolean tryInferParameterTypes(@Nullable ListedColumnBuilder[] builders) {
+        boolean[] usedParameters = new boolean[parameterTypes.length];
         for (int valueIndex = 0; valueIndex < rows.getValueCount(); ) {
             for (ListedColumnBuilder builder : builders) {
                 if (builder != null && rows.getKind(valueIndex) == Kind.PARAMETER) {
                     int index = rows.getParameterIndex(valueIndex);
+                    if (usedParameters[index]) {
+                        return false;
+                    }
+                    usedParameters[index] = true;
                     SqlType castType = rows.findCastType(valueIndex);
                     if (parameterTypes[index].kind() == TypeKind.UNKNOWN) {
                         parameterTypes[index] = builder.inferType(castType);
@@ -84,6 +90,7 @@ public final class TypedRows {
                 valueIndex++;
             }
         }
+        return true;
     }
 
     public List<SqlType> getParameterTypes() {

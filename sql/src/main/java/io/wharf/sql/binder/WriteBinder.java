@@ -1,8 +1,8 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.binder.WriteTarget.RowChange;
 import io.wharf.sql.command.ResultColumn;

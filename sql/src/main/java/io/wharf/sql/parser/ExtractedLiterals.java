@@ -69,7 +69,7 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
         int depth = 0;
         for (int index = 0; index < tokens.size(); index++) {
             Token token = tokens.get(index);
-            if (token.kind() == TokenKind.PARAMETER) {
+            if (token.kind() == TokenKind.PARAMETER || token.kind() == TokenKind.LISTED_ROWS) {
                 return List.of();
             } else if (token.matches("(")) {
                 activeDepths.set(depth + 1, activeDepths.get(depth));
@@ -77,7 +77,10 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
             } else if (token.matches(")")) {
                 depth--;
             } else if (token.matchesAny(STARTING_WORDS) || token.matchesAny(ENDING_WORDS)) {
-                activeDepths.set(depth, token.matchesAny(STARTING_WORDS));
+                activeDepths.set(
+                        depth,
+                        token.matchesAny(STARTING_WORDS)
+                                && !tokens.get(index - 1).matches("distinct"));
             } else if (activeDepths.get(depth) && endsColumnValue(tokens, index - 1)) {
                 addOperands(tokens, index, literals);
             }

@@ -123,11 +123,12 @@ final class Lexer {
         Token token = rows != null ? rows : readToken();
         firstWord = startsStatement ? token.text() : firstWord;
         startsStatement = token.matches(";");
-        expectsRows = token.matches("values") && switch (firstWord) {
-            case "insert" -> !previousPunctuation.equals(".");
-            case "update", "delete", "merge" -> previousPunctuation.equals("(");
-            default -> false;
-        };
+        expectsRows = token.matches("values")
+                && switch (firstWord) {
+                    case "insert" -> !previousPunctuation.equals(".");
+                    case "update", "delete", "merge" -> previousPunctuation.equals("(");
+                    default -> false;
+                };
         previousPunctuation = token.kind() == TokenKind.PUNCTUATION ? token.text() : "";
         return token;
     }

@@ -1,7 +1,7 @@
 package io.wharf.sql.parser;
 
-import com.google.common.primitives.Longs;
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -322,7 +322,7 @@ final class ListedRowScanner {
         int digitBits = scanDigits();
         int digitCount = index - digitsOffset;
         kind = digitCount <= MAX_INTEGER_DIGITS ? Kind.INTEGER : classifyLongInteger(digitCount);
-if (peekCharacter() == '.') {
+        if (peekCharacter() == '.') {
             index++;
             digitBits |= scanDigits();
             kind = Kind.DECIMAL;
@@ -331,7 +331,9 @@ if (peekCharacter() == '.') {
             return false;
         }
         valueEndOffset = index;
-        return index - valueOffset <= MAX_NUMBER_LENGTH && !(negative && digitBits == 0) && (digitCount <= MAX_INTEGER_DIGITS || characters[digitsOffset] != '0');
+        return index - valueOffset <= MAX_NUMBER_LENGTH
+                && !(negative && digitBits == 0)
+                && (digitCount <= MAX_INTEGER_DIGITS || characters[digitsOffset] != '0');
     }
 
     private Kind classifyLongInteger(int digitCount) {
@@ -340,7 +342,8 @@ if (peekCharacter() == '.') {
             return value == (int) value ? Kind.INTEGER : Kind.BIGINT;
         }
         boolean fits = digitCount <= MAX_BIGINT_DIGITS
-                || (digitCount == MAX_BIGINT_DIGITS + 1 && Longs.tryParse(source.substring(valueOffset, index)) != null);
+                || (digitCount == MAX_BIGINT_DIGITS + 1
+                        && Longs.tryParse(source.substring(valueOffset, index)) != null);
         return fits ? Kind.BIGINT : Kind.DECIMAL;
     }
 

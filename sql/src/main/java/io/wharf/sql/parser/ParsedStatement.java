@@ -1,12 +1,12 @@
 package io.wharf.sql.parser;
 
-import java.util.Objects;
 import io.wharf.sql.ast.ListedRows;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.command.Command;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One statement, which spans {@code source} from {@code startOffset} up to {@code endOffset}. The first statement has the {@code notices} of the whole source.
@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param listedRows the only list of plain values in a write that has no parameter elsewhere, otherwise null
  */
 public record ParsedStatement(
-        StatementSyntax syntax, String source, int startOffset, int endOffset, List<String> notices, @Nullable ListedRows listedRows) {
+        StatementSyntax syntax,
+        String source,
+        int startOffset,
+        int endOffset,
+        List<String> notices,
+        @Nullable ListedRows listedRows) {
     public String getText() {
         return source.substring(startOffset, endOffset);
     }

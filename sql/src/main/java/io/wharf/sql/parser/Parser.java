@@ -53,8 +53,8 @@ public final class Parser {
         while (tokens.peek().kind() != TokenKind.END) {
             if (!tokens.accept(";")) {
                 int startOffset = tokens.getOffset();
- int startIndex = tokens.getIndex();
- StatementSyntax syntax =
+                int startIndex = tokens.getIndex();
+                StatementSyntax syntax =
                         parser.queries.applyLockingClause(parser.queries.applyIntoClause(parser.parseStatement()));
                 if (!tokens.isAtStatementEnd()) {
                     throw tokens.createSyntaxError();
@@ -64,7 +64,8 @@ public final class Parser {
                         sql,
                         startOffset,
                         tokens.getEndOffset(),
-                        statements.isEmpty() ? List.copyOf(tokens.getNotices()) : List.of(), syntax instanceof WriteSyntax ? tokens.findOnlyListedRows(startIndex) : null));
+                        statements.isEmpty() ? List.copyOf(tokens.getNotices()) : List.of(),
+                        syntax instanceof WriteSyntax ? tokens.findOnlyListedRows(startIndex) : null));
             }
         }
         return statements;

@@ -1,13 +1,12 @@
 package io.wharf.table.encoding;
 
-import io.wharf.data.format.ByteWords;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.wharf.data.format.ByteWords;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct values of a column chunk, and for each value of the chunk its index among them. */
@@ -102,7 +101,9 @@ public final class Dictionary {
         for (int index = 0; index < entryNumbers.length; index++) {
             int length = offsets[index + 1] - offsets[index];
             boolean isPacked = length < Long.BYTES;
-            long code = isPacked ? packString(bytes, offsets[index], length) : HASHER.hashBytesToLong(bytes, offsets[index], length) | Long.MIN_VALUE;
+            long code = isPacked
+                    ? packString(bytes, offsets[index], length)
+                    : HASHER.hashBytesToLong(bytes, offsets[index], length) | Long.MIN_VALUE;
             int slot = (int) HashCommon.mix(code) & slotMask;
             while (slots[slot] != 0
                     && !(codes[slots[slot] - 1] == code
@@ -140,7 +141,8 @@ public final class Dictionary {
         long difference = 0;
         for (int index = 0; index < length; index += Long.BYTES) {
             int distance = Math.min(index, length - Long.BYTES);
-            difference |= ByteWords.readWord(bytes, offsets[left] + distance) ^ ByteWords.readWord(bytes, offsets[right] + distance);
+            difference |= ByteWords.readWord(bytes, offsets[left] + distance)
+                    ^ ByteWords.readWord(bytes, offsets[right] + distance);
         }
         return difference == 0;
     }

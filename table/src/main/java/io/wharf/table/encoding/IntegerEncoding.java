@@ -24,7 +24,7 @@ final class IntegerEncoding {
         writer.writeByte(storedWidth);
         if (width > 0) {
             BitPacking.packDistances(values, minimum, 0, size, storedWidth * getWidthUnit(version), size, writer);
-}
+        }
     }
 
     static long[] readLongs(ByteReader reader, int size, int version) {
@@ -40,7 +40,8 @@ final class IntegerEncoding {
                 ByteBuffer.allocate(byteCount + BitPacking.PADDING_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         reader.getBuffer().get(padded.array(), 0, byteCount);
         BitPacking.unpackValues(padded, 0, width, values, 0, size);
- for (int index = 0; minimum != 0 && index < size; index++) { values[index] += minimum;
+        for (int index = 0; minimum != 0 && index < size; index++) {
+            values[index] += minimum;
         }
         return values;
     }

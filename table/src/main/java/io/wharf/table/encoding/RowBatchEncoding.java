@@ -1,6 +1,5 @@
 package io.wharf.table.encoding;
 
-import java.util.Collections;
 import com.google.protobuf.ByteString;
 import io.wharf.common.ArrayLengths;
 import io.wharf.common.SqlState;
@@ -18,6 +17,7 @@ import io.wharf.data.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,9 @@ public final class RowBatchEncoding {
                             ? Math.min(MAX_INITIAL_BUFFER_BYTES, column.getSizeBytes())
                             : column.getSizeBytes());
         }
-        ByteWriter writer = new ByteWriter(ArrayLengths.chooseLength(0, version == UNCOMPRESSED_VERSION || sizeBytes > MAX_INITIAL_BUFFER_BYTES ? sizeBytes : sizeBytes / 2));
+        ByteWriter writer = new ByteWriter(ArrayLengths.chooseLength(
+                0,
+                version == UNCOMPRESSED_VERSION || sizeBytes > MAX_INITIAL_BUFFER_BYTES ? sizeBytes : sizeBytes / 2));
         writer.writeByte(version);
         writer.writeVarint(rows.rowCount());
         writer.writeVarint(rows.columns().size());
@@ -78,11 +80,17 @@ public final class RowBatchEncoding {
 
     /** Decodes the columns at {@code columnIndexes}, without reading those after the last of them. */
     public static RowBatch decodeColumns(ByteString bytes, List<SqlType> types, List<Integer> columnIndexes) {
-        List<EncodedVector> columns = readColumns(bytes, types, Collections.max(columnIndexes) + 1, RowBatchEncoding::sliceVector);
-        return new RowBatch(columnIndexes.stream().map(index -> columns.get(index).decodeVector()).toList(), readRowCount(bytes));
+        List<EncodedVector> columns =
+                readColumns(bytes, types, Collections.max(columnIndexes) + 1, RowBatchEncoding::sliceVector);
+        return new RowBatch(
+                columnIndexes.stream()
+                        .map(index -> columns.get(index).decodeVector())
+                        .toList(),
+                readRowCount(bytes));
     }
 
-    private static <T> List<T> readColumns(ByteString bytes, List<SqlType> types, int readCount, ColumnReader<T> columnReader) {
+    private static <T> List<T> readColumns(
+            ByteString bytes, List<SqlType> types, int readCount, ColumnReader<T> columnReader) {
         ByteReader reader = createReader(bytes);
         int version = bytes.byteAt(0);
         int rowCount = reader.readCount();

@@ -1,6 +1,5 @@
 package io.wharf.table.parquet;
 
-import java.util.Arrays;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
@@ -8,6 +7,7 @@ import io.wharf.table.encoding.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** The repetition and definition levels of a data page, which locate NULLs and the elements of arrays. */
@@ -149,7 +149,7 @@ final class Levels {
     private static void writeWithLength(ByteWriter page, Runnable writeRun) {
         int lengthOffset = page.getSize();
         page.reserveBytes(Integer.BYTES).putInt(0);
- writeRun.run();
+        writeRun.run();
         page.reserveBytes(0).putInt(lengthOffset, page.getSize() - lengthOffset - Integer.BYTES);
     }
 

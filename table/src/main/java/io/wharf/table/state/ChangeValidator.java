@@ -2,12 +2,9 @@ package io.wharf.table.state;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
-import io.wharf.table.encoding.EncodedVector;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.index.IndexEdits;
 import io.wharf.table.key.KeyBatch;
@@ -21,7 +18,6 @@ import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.SegmentRewriter;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -173,8 +169,11 @@ public final class ChangeValidator {
     }
 
     public static KeyBatch decodeInlineKeys(TableState table, TableWrite write) {
-        return KeyBatch.encodeKeys(RowBatchEncoding.decodeColumns(write.getInlineRows(), table.getColumnTypes(), table.getDefinition().primaryKey()));
-}
+        return KeyBatch.encodeKeys(RowBatchEncoding.decodeColumns(
+                write.getInlineRows(),
+                table.getColumnTypes(),
+                table.getDefinition().primaryKey()));
+    }
 
     private static KeyBatch decodeAbsentKeys(TableState table, TableWrite write) {
         return KeyBatch.encodeKeys(

@@ -1,6 +1,7 @@
 package io.wharf.table.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
@@ -25,11 +26,13 @@ class DictionaryTest {
         }
         BytesVector padded = (BytesVector) ColumnVector.of(SqlType.BYTEA, values);
         int[] offsets = padded.getOffsets();
-        BytesVector vector = new BytesVector(SqlType.BYTEA, values.size(), null, offsets, Arrays.copyOf(padded.getBytes(), offsets[values.size()]));
+        BytesVector vector = new BytesVector(
+                SqlType.BYTEA, values.size(), null, offsets, Arrays.copyOf(padded.getBytes(), offsets[values.size()]));
 
         Dictionary dictionary = Dictionary.buildDictionary(vector);
 
-        assertThat(dictionary.getEntryCount()).isEqualTo(values.stream().map(ByteBuffer::wrap).distinct().count());
+        assertThat(dictionary.getEntryCount())
+                .isEqualTo(values.stream().map(ByteBuffer::wrap).distinct().count());
         ColumnVector entries = dictionary.gatherEntries(vector);
         long[] entryNumbers = dictionary.getEntryNumbers(0, values.size());
         for (int index = 0; index < values.size(); index++) {
