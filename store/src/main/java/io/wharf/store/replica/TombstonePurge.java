@@ -17,7 +17,7 @@ import java.util.Map;
  */
 final class TombstonePurge {
     /** Tombstones are sent in requests of this many, which bounds how long one delays other writes. */
-    private static final int TOMBSTONES_PER_REQUEST = 128;
+    private static final int TOMBSTONES_PER_REQUEST = 32;
 
     private TombstonePurge() {}
 

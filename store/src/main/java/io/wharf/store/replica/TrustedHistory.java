@@ -47,11 +47,7 @@ final class TrustedHistory {
         RecordCopy.copyHigherRecords(self, List.of(partner), RecordCopy.LostValues.COPY);
         RecordCopy.copyHigherRecords(partner, List.of(self), RecordCopy.LostValues.COPY);
         Fence.Builder finalFence = fence.clone().setTrustedEpoch(fence.getEpoch());
-        Peer markedPartner = partner.applyFence(finalFence);
-        if (getEpoch(markedPartner) != fence.getEpoch()) {
-            throw new StoreUnavailableException(
-                    "node " + partner.node() + " runs an earlier release; upgrade it to use --trust-disk", null);
-        }
+        Peer markedPartner = storeEpoch(partner, finalFence);
         Peer markedSelf = self.applyFence(finalFence.clearExcludedNode());
         // From here on, the trusted epoch keeps the third replica out of quorums.
         var _ = markedPartner.applyFence(finalFence);
@@ -108,7 +104,17 @@ final class TrustedHistory {
         if (target.getState().hasExcludedNode()) {
             fence.setExcludedNode(target.getState().getExcludedNode());
         }
-        var _ = target.applyFence(fence);
+        var _ = storeEpoch(target, fence);
+    }
+
+    private static Peer storeEpoch(Peer replica, Fence.Builder fence) {
+        Peer fencedReplica = replica.applyFence(fence);
+        if (getEpoch(fencedReplica) != fence.getTrustedEpoch()) {
+            throw new StoreUnavailableException(
+                    "node " + replica.node() + " runs an earlier release, which cannot follow --trust-disk; upgrade it",
+                    null);
+        }
+        return fencedReplica;
     }
 
     /** A record that the copy will overwrite stays, because the source's value may be unreadable. */
