@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,5 +73,16 @@ class ExplainTest extends EngineTestBase {
 
     private String explain(String sql) {
         return String.join("\n", local.query("EXPLAIN " + sql));
+    }
+
+    @Test
+    void namesAStoredIndexUntilTheColumnsAreCached() {
+        remote.execute("INSERT INTO accounts SELECT n, -n FROM generate_series(3, 20000) n");
+        remote.execute("CREATE INDEX by_balance ON accounts (balance)");
+        String sql = "EXPLAIN SELECT id FROM accounts WHERE balance = -7";
+
+        assertThat(local.query(sql)).endsWith("Stored indexes: by_balance");
+        await().untilAsserted(() ->
+                assertThat(local.query(sql)).startsWith("Local executor").doesNotContain("Stored indexes: by_balance"));
     }
 }

@@ -17,6 +17,9 @@ import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.index.IndexReader;
+import io.wharf.table.index.IndexSize;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,6 +160,17 @@ final class SessionInformation implements ClusterInformation {
     @Override
     public long getTableSizeBytes(TableDefinition table) {
         return computeSizeBytes(snapshot, table.id());
+    }
+
+    @Override
+    public long getIndexSizeBytes(TableDefinition table, String indexName) {
+        TableSnapshot rows = snapshot.getTable(table.id());
+        return !IndexReader.hasRuns(rows)
+                ? 0
+                : IndexSize.measureIndexes(rows).stream()
+                        .filter(size -> size.indexName().equals(indexName))
+                        .mapToLong(IndexSize::sizeBytes)
+                        .sum();
     }
 
     static long computeSizeBytes(DatabaseSnapshot snapshot, long tableId) {

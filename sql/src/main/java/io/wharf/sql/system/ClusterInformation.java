@@ -33,4 +33,7 @@ public interface ClusterInformation {
 
     /** Returns the size of the table's files and in-memory rows. */
     long getTableSizeBytes(TableDefinition table);
+
+    /** Returns 0 for an index that has no runs. */
+    long getIndexSizeBytes(TableDefinition table, String indexName);
 }

@@ -402,7 +402,15 @@ final class SchemaRows {
                         oid,
                         index.name(),
                         columns,
-                        Map.of("definition", definition, "index_columns", description.listTexts()))
+                        Map.of(
+                                "definition",
+                                definition,
+                                "index_columns",
+                                description.listTexts(),
+                                "size_bytes",
+                                SystemCatalog.isSystemSchema(table.schemaName())
+                                        ? 0
+                                        : cluster.getIndexSizeBytes(table, index.name())))
                 .putAll(Map.of(
                         "relkind",
                         "i",

@@ -39,7 +39,9 @@ PREPARE obj_description (oid) AS SELECT col_description($1, 0);
 PREPARE obj_description (oid, name) AS SELECT CASE WHEN $2 = 'pg_class' THEN col_description($1, 0) END;
 PREPARE pg_table_size (oid) AS SELECT size_bytes FROM wharf_objects WHERE oid = $1;
 PREPARE pg_relation_size (oid) AS SELECT pg_table_size($1);
-PREPARE pg_total_relation_size (oid) AS SELECT pg_table_size($1);
+PREPARE pg_indexes_size (oid) AS
+SELECT coalesce(sum(size_bytes), 0)::bigint FROM pg_index JOIN wharf_objects ON oid = indexrelid WHERE indrelid = $1;
+PREPARE pg_total_relation_size (oid) AS SELECT pg_table_size($1) + pg_indexes_size($1);
 PREPARE pg_database_size (text) AS
 SELECT wharf_compute_database_size(coalesce((SELECT datname::text FROM pg_database WHERE oid::text = $1), $1));
 

@@ -88,13 +88,13 @@ public final class IndexBuild {
         // Flushes and bulk writes keep half of the workers.
         int parallelism = Math.max(1, scope.storage().getOptions().workerThreadCount() / 2);
         for (List<List<Source>> groups : Lists.partition(groupSources(), parallelism)) {
-            scope.storage()
-                    .getComputeWorkers()
-                    .mapInParallel(
-                            groups,
-                            group -> CancellationPoints.runCancellable(
-                                    cancellationCheck, () -> indexGroup(writer, group)))
-                    .forEach(edit::mergeAdditions);
+            groups.stream()
+                    .map(group -> scope.storage()
+                            .getComputeWorkers()
+                            .submitTask(() -> CancellationPoints.runCancellable(
+                                    cancellationCheck, () -> indexGroup(writer, group))))
+                    .toList()
+                    .forEach(runs -> edit.mergeAdditions(Cancellation.awaitCancellably(runs)));
         }
         return edit;
     }

@@ -15,12 +15,14 @@ public final class IndexRun {
     private final List<RunPart> parts;
     private final List<Long> inputRunIds;
     private final long entryCount;
+    private final long heapBytes;
 
     private IndexRun(long id, int firstPartNumber, List<RunPart> parts, List<Long> inputRunIds) {
         this.id = id;
         this.firstPartNumber = firstPartNumber;
         this.parts = List.copyOf(parts);
         this.inputRunIds = inputRunIds;
+        heapBytes = parts.stream().mapToLong(RunPart::estimateHeapBytes).sum();
         entryCount = parts.stream()
                 .mapToLong(part -> part.getDescriptor().getEntryCount())
                 .sum();
@@ -67,6 +69,10 @@ public final class IndexRun {
     /** Returns the runs that an unfinished merge is moving into this one. */
     List<Long> getInputRunIds() {
         return inputRunIds;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     public long getEntryCount() {

@@ -44,7 +44,6 @@ public final class KeyCache {
                             .mapToLong(SegmentKeys::estimateHeapBytes)
                             .sum()))
                     .expireAfterAccess(EXPIRY)
-                    .executor(Runnable::run)
                     .build());
 
     @Nullable

@@ -15,6 +15,9 @@ import java.util.List;
 
 /** One object of an {@link IndexRun}, and the reads of it. Thread-safe. */
 final class RunPart {
+    /** This object, its descriptor and the object key. */
+    private static final int OVERHEAD_BYTES = 480;
+
     private final IndexPart descriptor;
     private final byte[] firstKey;
     private final byte[] lastKey;
@@ -34,6 +37,10 @@ final class RunPart {
 
     IndexPart getDescriptor() {
         return descriptor;
+    }
+
+    long estimateHeapBytes() {
+        return (long) OVERHEAD_BYTES + firstKey.length + lastKey.length;
     }
 
     boolean endsBefore(KeySpan span) {

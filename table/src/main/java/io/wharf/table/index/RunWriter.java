@@ -1,6 +1,7 @@
 package io.wharf.table.index;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
@@ -44,7 +45,8 @@ record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadL
                                             ? KEYS_PER_FILTER_BLOCK
                                             : LARGE_RUN_KEYS_PER_FILTER_BLOCK)
                             : null);
-            ObjectReference object = storage.createObject(scope.createDataKey("index"), writer::writePart);
+            ObjectReference object = Cancellation.callCancellably(
+                    () -> storage.createObject(scope.createDataKey("index"), writer::writePart));
             uploadListener.accept(object.getKey());
             run.addParts(writer.getDescriptor().setObject(object));
             hasMoreEntries = writer.hasMoreEntries();

@@ -78,6 +78,17 @@ public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayou
         return new TableIndexes(indexes, uncommittedLayoutIds, keys);
     }
 
+    /** Returns the heap of the parts' descriptors. */
+    public long computeHeapBytes() {
+        long heapBytes = 0;
+        for (StoredIndex index : indexes) {
+            for (IndexRun run : index.runs()) {
+                heapBytes += run.getHeapBytes();
+            }
+        }
+        return heapBytes;
+    }
+
     boolean hasContent() {
         for (StoredIndex index : indexes) {
             if (!index.isEmpty()) {

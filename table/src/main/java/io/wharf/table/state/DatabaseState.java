@@ -113,6 +113,11 @@ public final class DatabaseState implements DatabaseSnapshot {
         return state;
     }
 
+    private long computeIndexHeapBytes(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? 0 : table.getIndexes().computeHeapBytes();
+    }
+
     private SegmentTree getTree(long tableId) {
         TableState table = tables.get(tableId);
         return table == null ? SegmentTree.EMPTY : table.getTree();
@@ -261,7 +266,11 @@ public final class DatabaseState implements DatabaseSnapshot {
     public DatabaseState withTable(TableState table) {
         long tableId = table.getDefinition().id();
         return new DatabaseState(
-                scope, catalog, tables.plus(tableId, table), sizes.replaceTree(getTree(tableId), table.getTree()));
+                scope,
+                catalog,
+                tables.plus(tableId, table),
+                sizes.replaceTree(getTree(tableId), table.getTree())
+                        .addMetadataBytes(table.getIndexes().computeHeapBytes() - computeIndexHeapBytes(tableId)));
     }
 
     /** Applies {@code changes} without looking at rows, or throws the error that PostgreSQL reports for them. */
@@ -289,7 +298,8 @@ public final class DatabaseState implements DatabaseSnapshot {
                         scope,
                         catalog,
                         tables.minus(relationId),
-                        sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY));
+                        sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY)
+                                .addMetadataBytes(-computeIndexHeapBytes(relationId)));
             default -> this;
         };
     }

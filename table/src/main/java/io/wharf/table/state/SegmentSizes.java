@@ -33,6 +33,12 @@ record SegmentSizes(long tailBytes, long tailHeapBytes, long metadataBytes, PMap
         return sizes;
     }
 
+    SegmentSizes addMetadataBytes(long addedBytes) {
+        return addedBytes == 0
+                ? this
+                : new SegmentSizes(tailBytes, tailHeapBytes, metadataBytes + addedBytes, maskCounts);
+    }
+
     private SegmentSizes addMaskCount(@Nullable SharedPages pages, int addedCount) {
         if (pages == null) {
             return this;

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How one stored index can narrow one scan. One instance serves all executions. */
@@ -46,6 +47,9 @@ final class IndexAccess {
 
     /** The conditions on the expressions, in terms of their columns. */
     private final ScanFilter expressionFilter;
+
+    /** The parameter values for which {@link #expressionFilter} holds. */
+    private final ConstantMatches constantMatches = new ConstantMatches();
 
     private IndexAccess(Plan.TableScan scan, List<Expression> conditions, IndexLayout layout, BoundIndex index) {
         this.scan = scan;
@@ -68,11 +72,21 @@ final class IndexAccess {
         }
         expressionFilter = ScanFilter.analyzeConditions(
                 new Plan.TableScan(new TableDefinition(0, "", "", columns, List.of(), 0), symbols, scan.rowAddress()),
-                conditions.stream()
-                        .filter(condition ->
-                                !replacements.isEmpty() && Expressions.anyMatch(condition, replacements::containsKey))
-                        .map(condition -> Expressions.rewrite(condition, node -> replacements.getOrDefault(node, node)))
-                        .toList());
+                replacements.isEmpty()
+                        ? List.of()
+                        : conditions.stream()
+                                .flatMap(condition -> Stream.of(replaceKeys(condition, replacements))
+                                        .filter(replaced -> !replaced.equals(condition)))
+                                .toList());
+    }
+
+    private Expression replaceKeys(Expression expression, Map<Expression, Expression> columnsByKey) {
+        for (Map.Entry<Expression, Expression> key : columnsByKey.entrySet()) {
+            if (constantMatches.tryMatch(expression, key.getKey())) {
+                return key.getValue();
+            }
+        }
+        return Expressions.mapOperands(expression, operand -> replaceKeys(operand, columnsByKey));
     }
 
     static List<IndexAccess> listAccesses(Plan.TableScan scan, List<Expression> conditions) {
@@ -88,7 +102,10 @@ final class IndexAccess {
     boolean narrowsByExpression() {
         return !expressionFilter.ranges().isEmpty()
                 || !expressionFilter.probes().isEmpty()
-                || (isPartial() && conditions.containsAll(Expressions.splitConjuncts(index.predicate())));
+                || (isPartial()
+                        && Expressions.splitConjuncts(index.predicate()).stream()
+                                .allMatch(conjunct -> conditions.stream()
+                                        .anyMatch(condition -> new ConstantMatches().tryMatch(condition, conjunct))));
     }
 
     String getIndexName() {
@@ -148,6 +165,9 @@ final class IndexAccess {
     }
 
     private ScanBounds addExpressionBounds(ScanBounds bounds, Execution execution) {
+        if (!constantMatches.holdIn(execution)) {
+            return bounds;
+        }
         try {
             List<ColumnRange> ranges = expressionFilter.bindRanges(execution);
             return bounds.addBounds(ranges, expressionFilter.bindProbes(ranges, null, execution));

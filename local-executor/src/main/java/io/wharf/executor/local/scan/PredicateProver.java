@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 record PredicateProver(Plan.TableScan scan, List<Expression> conditions, ScanBounds bounds, Execution execution) {
     /** Returns false if that is not known. */
     boolean isImplied(Expression predicate) {
-        if (predicate.equals(Expressions.TRUE) || conditions.contains(predicate) || holdsForListedValues(predicate)) {
+        if (predicate.equals(Expressions.TRUE)
+                || conditions.stream().anyMatch(condition -> isEqual(condition, predicate))
+                || holdsForListedValues(predicate)) {
             return true;
         }
         return switch (predicate) {
@@ -32,6 +34,11 @@ record PredicateProver(Plan.TableScan scan, List<Expression> conditions, ScanBou
                 conditions.stream().anyMatch(condition -> excludesNull(condition, operand));
             default -> enclosesRange(predicate);
         };
+    }
+
+    private boolean isEqual(Expression condition, Expression predicate) {
+        ConstantMatches matches = new ConstantMatches();
+        return matches.tryMatch(condition, predicate) && matches.holdIn(execution);
     }
 
     private boolean excludesNull(Expression condition, Expression operand) {

@@ -211,13 +211,14 @@ record SegmentSelector(
 
     /** Returns scans of the live rows at {@code addresses}, which it sorts. */
     List<SegmentScan> readAddresses(long[] addresses) {
-        List<SegmentRows> found = groupAddresses(addresses);
-        List<SegmentScan> segments = new ArrayList<>(found.size());
-        for (SegmentRows rows : cache.admitLookup(
-                table, found, valueUses, execution.getContext().cancellation())) {
-            segments.add(createScan(rows));
-        }
+        List<SegmentScan> segments = new ArrayList<>();
+        readRows(groupAddresses(addresses), valueUses).forEach(rows -> segments.add(createScan(rows)));
         return segments;
+    }
+
+    /** Returns, for each of {@code found}, the same rows in a segment that has {@code uses}. */
+    List<SegmentRows> readRows(List<SegmentRows> found, List<ColumnUse> uses) {
+        return cache.admitLookup(table, found, uses, execution.getContext().cancellation());
     }
 
     SegmentScan createScan(SegmentRows rows) {

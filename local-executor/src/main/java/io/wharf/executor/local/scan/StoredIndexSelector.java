@@ -10,6 +10,7 @@ import io.wharf.table.index.IndexReader;
 import io.wharf.table.run.EntryBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -177,31 +178,40 @@ final class StoredIndexSelector {
         found.forEach(candidates ->
                 execution.getSearchedIndexNames().add(candidates.search.access().getIndexName()));
         Candidates first = found.getFirst();
-        return found.size() == 1
-                        && hasAllColumns(first.search)
-                        && IntStream.range(0, addresses.length).allMatch(first.rows::isComplete)
+        return found.size() == 1 && IntStream.range(0, addresses.length).allMatch(first.rows::isComplete)
                 ? decodeRows(first, addresses)
                 : selector.readAddresses(addresses);
     }
 
-    /** Restores the rows from their entries, without reading a data file. */
+    /** Restores the columns that the entries have, and reads only the others from the table. */
     private List<SegmentScan> decodeRows(Candidates candidates, long[] addresses) {
         Map<Long, Integer> entryIndexesByAddress = HashMap.newHashMap(addresses.length);
         for (int index = 0; index < addresses.length; index++) {
             entryIndexesByAddress.put(addresses[index], index);
         }
+        IndexAccess access = candidates.search.access();
         List<ColumnDefinition> columns =
                 selector.valueUses().stream().map(ColumnUse::column).toList();
+        List<ColumnUse> otherUses = selector.valueUses().stream()
+                .filter(use -> access.findField(use.column()) < 0)
+                .toList();
+        List<TableCache.SegmentRows> found = selector.groupAddresses(addresses);
+        Iterator<TableCache.SegmentRows> otherValues =
+                (otherUses.isEmpty() ? found : selector.readRows(found, otherUses)).iterator();
         List<SegmentScan> segments = new ArrayList<>();
-        for (TableCache.SegmentRows rows : selector.groupAddresses(addresses)) {
+        for (TableCache.SegmentRows rows : found) {
             int[] entryIndexes = rows.positions()
                     .intStream()
                     .map(position -> Objects.requireNonNull(
                             entryIndexesByAddress.get(rows.reader().getRowAddress(position))))
                     .toArray();
+            TableCache.SegmentRows read = otherValues.next();
             List<ColumnVector> values = columns.stream()
-                    .map(column -> candidates.rows.decodeField(
-                            candidates.search.access().findField(column), column.type(), entryIndexes))
+                    .map(column -> access.findField(column) < 0
+                            ? read.reader()
+                                    .getValues(column)
+                                    .readValues(read.positions().elements(), entryIndexes.length)
+                            : candidates.rows.decodeField(access.findField(column), column.type(), entryIndexes))
                     .toList();
             segments.add(selector.createScan(rows.replaceWithValues(columns, values)));
         }
