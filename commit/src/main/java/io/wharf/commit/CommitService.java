@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.commit.log.StateLimit;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -318,7 +319,12 @@ public final class CommitService implements AutoCloseable {
         }
     }
 
-    /** Returns whether this node refuses the database, because its state does not fit in the heap. */
+    /** Returns the heap limit for a further copy of a database's state. */
+public StateLimit createStateLimit(String databaseId) {
+return node.replicas().createStateLimit(databaseId);
+}
+
+/** Returns whether this node refuses the database, because its state does not fit in the heap. */
     public boolean isOverHeapLimit(String databaseId) {
         Replica replica = node.replicas().getReplicas().get(databaseId);
         return replica != null && replica.getFollower().isOverLimit();

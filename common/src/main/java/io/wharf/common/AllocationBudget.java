@@ -1,5 +1,8 @@
 package io.wharf.common;
 
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.common.memory.MemoryPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -13,7 +16,7 @@ public final class AllocationBudget {
 
     /** The budget of a compute node. Work that exceeds it runs in a worker process, whose failure the node survives. */
     public static final AllocationBudget NODE = new AllocationBudget(
-            Runtime.getRuntime().maxMemory() / 5, Runtime.getRuntime().maxMemory() / 8, MAX_EXPANSION_FACTOR);
+            MemoryPool.HEAP.openAccount(MemoryUse.QUERY_VALUES), MemoryPool.HEAP.getHeapBytes() / 8, MAX_EXPANSION_FACTOR);
 
     /** Row limits bound the memory of values up to this size. */
     private static final int NARROW_VALUE_BYTES = 256;
@@ -23,14 +26,14 @@ public final class AllocationBudget {
 
     private static final ScopedValue<Run> CURRENT = ScopedValue.newInstance();
 
-    private final long capacityBytes;
+    private final MemoryAccount account;
     private final long maxRunBytes;
     private final long maxValueBytes;
-    private final AtomicLong totalReservedBytes = new AtomicLong();
+    
 
     /** One value may have {@code maxRunBytes / expansionFactor} bytes. */
-    public AllocationBudget(long capacityBytes, long maxRunBytes, int expansionFactor) {
-        this.capacityBytes = capacityBytes;
+    public AllocationBudget(MemoryAccount account, long maxRunBytes, int expansionFactor) {
+        this.account = account;
         this.maxRunBytes = maxRunBytes;
         this.maxValueBytes = maxRunBytes / expansionFactor;
     }
@@ -95,7 +98,7 @@ public final class AllocationBudget {
         }
         if (CURRENT.isBound()) {
             CURRENT.get().checkValueSize(sizeBytes);
-        } else if (sizeBytes > NODE.capacityBytes) {
+        } else if (sizeBytes > NODE.account.getLimitBytes()) {
             throw createOutOfMemory();
         }
     }
@@ -132,11 +135,7 @@ public final class AllocationBudget {
             if (addedBytes == 0) {
                 return;
             }
-            if (usedBytes > maxRunBytes) {
-                throw createFailure.get();
-            }
-            if (totalReservedBytes.addAndGet(addedBytes) > capacityBytes && addedBytes > 0) {
-                totalReservedBytes.addAndGet(-addedBytes);
+            if (usedBytes > maxRunBytes || !account.tryAcquireBytes(addedBytes)) {
                 throw createFailure.get();
             }
             reservedBytes += addedBytes;

@@ -1,10 +1,12 @@
 package io.wharf.common;
 
+import io.wharf.common.memory.MemoryPool;
+
 /** Limits growing byte arrays, so that one statement gets an error instead of exhausting the heap, which ends the process. */
 public final class ArrayLengths {
     /** A third of the heap, but enough for two values of the maximum size. */
     private static final int MAX_LENGTH =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 3, 129 << 20, Integer.MAX_VALUE - 16);
+            Math.clamp(MemoryPool.HEAP.getHeapBytes() / 3, 129 << 20, Integer.MAX_VALUE - 16);
 
     private ArrayLengths() {}
 

@@ -1,18 +1,27 @@
 package io.wharf.common;
 
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.common.memory.MemoryPool;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * Bounds the memory of concurrent tasks. Those that need over half of the capacity run one at a time, and wait apart
- * from the others. Thread-safe.
+ * Makes concurrent tasks wait for their share of the memory pool, where others are refused. Those that need over half of
+ * it run one at a time, and wait apart from the others. Thread-safe.
  */
 public final class MemoryLimiter {
-    private final Semaphore freeKibibytes;
+    private final MemoryAccount account;
+private final Semaphore freeKibibytes;
     private final Semaphore largeTaskPermit = new Semaphore(1, true);
     private final int halfCapacityKibibytes;
 
-    public MemoryLimiter(long capacityBytes) {
+    public MemoryLimiter(MemoryUse use) {
+this(use, use.getLimitBytes());
+}
+
+public MemoryLimiter(MemoryUse use, long capacityBytes) {
+account = MemoryPool.HEAP.openAccount(use, capacityBytes);
         halfCapacityKibibytes = Math.clamp(capacityBytes / 2048, 1, Integer.MAX_VALUE / 2);
         freeKibibytes = new Semaphore(2 * halfCapacityKibibytes);
     }
@@ -20,9 +29,17 @@ public final class MemoryLimiter {
     /** Runs {@code task}, which must not call this method, once {@code sizeBytes} are free. */
     public <T> T runTask(long sizeBytes, Supplier<T> task) {
         long kibibytes = Math.ceilDiv(sizeBytes, 1024);
-        return kibibytes <= halfCapacityKibibytes
-                ? runWithPermits(freeKibibytes, (int) kibibytes, task)
-                : runWithPermits(largeTaskPermit, 1, () -> runWithPermits(freeKibibytes, halfCapacityKibibytes, task));
+        Supplier<T> chargedTask = () -> {
+account.addBytes(sizeBytes);
+try {
+return task.get();
+} finally {
+account.addBytes(-sizeBytes);
+}
+};
+return kibibytes <= halfCapacityKibibytes
+                ? runWithPermits(freeKibibytes, (int) kibibytes, chargedTask)
+                : runWithPermits(largeTaskPermit, 1, () -> runWithPermits(freeKibibytes, halfCapacityKibibytes, chargedTask));
     }
 
     public static <T> T runWithPermits(Semaphore semaphore, int permitCount, Supplier<T> task) {

@@ -1,5 +1,8 @@
 package io.wharf.engine;
 
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
@@ -50,6 +53,7 @@ public final class Engine implements SqlService, AutoCloseable {
     private final ScheduledThreadPoolExecutor timer;
     private final NodeServices services;
     private final AccessMigration accessMigration;
+private final MemoryAccount snapshotAccount;
     private final WriteCombiners combiners = new WriteCombiners();
 
     public Engine(
@@ -85,9 +89,8 @@ public final class Engine implements SqlService, AutoCloseable {
                 new ConcurrentHashMap<>(),
                 timer);
         accessMigration = new AccessMigration(services.policies());
-        var _ = timer.scheduleWithFixedDelay(
-                FatalErrors.guardTask(() -> SnapshotHeapLimit.enforceLimit(
-                        sessions, options.sessionLimits().maxSnapshotBytes())),
+        snapshotAccount = MemoryPool.HEAP.openAccount(MemoryUse.OPEN_SNAPSHOTS, options.sessionLimits().maxSnapshotBytes());
+var _ = timer.scheduleWithFixedDelay(FatalErrors.guardTask(() -> SnapshotHeapLimit.enforceLimit(sessions, snapshotAccount)),
                 1,
                 1,
                 TimeUnit.SECONDS);
@@ -162,6 +165,7 @@ public final class Engine implements SqlService, AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+snapshotAccount.setUsedBytes(0);
         services.temporarySchemas().close();
         services.locks().close();
     }

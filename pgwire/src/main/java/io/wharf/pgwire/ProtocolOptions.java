@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import io.wharf.common.memory.MemoryUse;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
@@ -30,6 +31,6 @@ public record ProtocolOptions(
                 Duration.ofSeconds(30),
                 Duration.ofMinutes(5),
                 tlsContext,
-                Runtime.getRuntime().maxMemory() / 100 * 40);
+                MemoryUse.MESSAGES.getLimitBytes());
     }
 }

@@ -1,5 +1,7 @@
 package io.wharf.table;
 
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -98,12 +100,13 @@ public final class TableStorage implements AutoCloseable {
     private final WorkerPool computeWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
     private final SharedKeyFilters keyFilters =
-            new SharedKeyFilters(Runtime.getRuntime().maxMemory() / 8);
+            new SharedKeyFilters(MemoryPool.HEAP.getHeapBytes() / 8);
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
     private final MemoryLimiter encodingMemory;
-    private final MemoryLimiter checkpointMemory = new MemoryLimiter(MemoryUse.CHECKPOINT_CHUNKS.getLimitBytes());
-    private final AtomicLong unendedFileBytes = new AtomicLong();
+    private final MemoryLimiter checkpointMemory = new MemoryLimiter(MemoryUse.CHECKPOINT_CHUNKS);
+    private final MemoryAccount unendedFiles;
+private final MemoryAccount endedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS);
     private volatile UploadListener uploadListener = (_, _) -> {};
     private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
 
@@ -122,7 +125,9 @@ public final class TableStorage implements AutoCloseable {
         mappedIndexes = new MappedIndexes(blockCache, transfers, transferWorkers);
         fileCache = new ParquetFileCache(this);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
-        encodingMemory = new MemoryLimiter(options.writeBufferBytes / 2);
+        unendedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
+MemoryPool.HEAP.registerCache(MemoryUse.DELETE_FILE_CACHE, MemoryUse.DELETE_FILE_CACHE.getLimitBytes(), deleteFiles);
+encodingMemory = new MemoryLimiter(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
         writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
     }
 
@@ -286,7 +291,8 @@ public final class TableStorage implements AutoCloseable {
     /** Adds to the size of the rows that writers hold for files that have not ended, and returns whether it is too large. */
     @CanIgnoreReturnValue
     public boolean addUnendedFileBytes(long sizeBytes) {
-        return unendedFileBytes.addAndGet(sizeBytes) > options.writeBufferBytes / 2;
+        unendedFiles.addBytes(sizeBytes);
+return unendedFiles.getFreeBytes() < 0;
     }
 
     /** Bounds the row groups that are being encoded, each of which needs two more copies of a column. */
@@ -302,7 +308,11 @@ public final class TableStorage implements AutoCloseable {
     public Runnable reserveWriteBuffer(long sizeBytes) {
         int permitCount = convertToPermits(Math.min(sizeBytes, options.writeBufferBytes));
         Cancellation.acquireCancellably(writeBufferMebibytes, permitCount);
-        return () -> writeBufferMebibytes.release(permitCount);
+        endedFiles.addBytes(sizeBytes);
+return () -> {
+endedFiles.addBytes(-sizeBytes);
+writeBufferMebibytes.release(permitCount);
+};
     }
 
     public ObjectReference uploadDeleteFile(String key, RowIdSet ids) {

@@ -1,5 +1,6 @@
 package io.wharf.commit.replica;
 
+import io.wharf.commit.log.StateLimit;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -93,8 +94,12 @@ public final class Replicas {
                 environment,
                 executor,
                 this::publishPins,
-                new ReplicaHeapLimit(databaseId, replicas.values(), account, () -> getPriority(databaseId)));
-    }
+                createStateLimit(databaseId));
+}
+
+public StateLimit createStateLimit(String databaseId) {
+return new ReplicaHeapLimit(databaseId, replicas.values(), account, () -> getPriority(databaseId));
+}
 
     /** An owner that has fenced the log limits its writers instead, and a dropped database needs its fence. */
     private Priority getPriority(String databaseId) {

@@ -57,9 +57,13 @@ public final class MemoryAccount {
     /** As {@link #tryAcquireBytes(long)}, for a caller whose priority gives it the limit {@code maxUsedBytes}. */
     public boolean tryAcquireBytes(long sizeBytes, long maxUsedBytes) {
         long newBytes = changeBytes(sizeBytes);
-        boolean isRefused = sizeBytes > 0
-                && (newBytes > maxUsedBytes || (newBytes > guaranteedBytes && pool.getFreeBytes(use.getKind()) < 0));
+        boolean exceedsLimit = sizeBytes > 0 && newBytes > maxUsedBytes;
+        boolean isRefused = exceedsLimit
+                || (sizeBytes > 0 && newBytes > guaranteedBytes && pool.getFreeBytes(use.getKind()) < 0);
         if (isRefused) {
+        if (!exceedsLimit) {
+        pool.recordRefusal();
+        }
             var _ = changeBytes(-sizeBytes);
         }
         pool.updateCacheCapacity();

@@ -1,5 +1,6 @@
 package io.wharf.common.memory;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Policy;
 import io.wharf.common.memory.MemoryUse.Kind;
@@ -27,7 +28,7 @@ public final class MemoryPool {
     /** Sessions leave this much to commits and flushes, and always a third of it more than those use. */
     private static final int RESERVE_PERCENT = 15;
 
-    /** A full pool still grants this fraction of each share of sessions, so that small requests continue. */
+    /** A full pool still grants this fraction of each share, so that small requests continue. */
     private static final int GUARANTEE_DIVISOR = 16;
 
     private final long heapBytes;
@@ -38,7 +39,9 @@ public final class MemoryPool {
     private final AtomicLong commitBytes = new AtomicLong();
     private final AtomicLongArray bytesByUse = new AtomicLongArray(MemoryUse.values().length);
 
-    /** {@code revocationExecutor} resizes the caches, so that a thread that charges an account may hold any lock. */
+    private volatile boolean hasRefused;
+
+/** {@code revocationExecutor} resizes the caches, so that a thread that charges an account may hold any lock. */
     public MemoryPool(long heapBytes, Executor revocationExecutor) {
         this.heapBytes = heapBytes;
         this.capacityBytes = heapBytes / 100 * CAPACITY_PERCENT;
@@ -79,7 +82,8 @@ public final class MemoryPool {
     }
 
     /** Registers and returns {@code cache}, whose weights and maximum weight must be in bytes. */
-    public <C extends Cache<?, ?>> C registerCache(MemoryUse use, C cache) {
+    @CanIgnoreReturnValue
+public <C extends Cache<?, ?>> C registerCache(MemoryUse use, C cache) {
         requireRevocable(use, true);
         caches.registerCache(
                 use,
@@ -95,8 +99,28 @@ public final class MemoryPool {
         return use.getKind() == Kind.REVOCABLE ? caches.getSizeBytes(use) : bytesByUse.get(use.ordinal());
     }
 
+    /** Returns the size of all caches and accounts but {@link MemoryUse#UNTRACKED}. */
+    long getTrackedBytes() {
+        return Arrays.stream(MemoryUse.values()).filter(use -> use != MemoryUse.UNTRACKED).mapToLong(this::getUsedBytes).sum();
+    }
+
+    void recordRefusal() {
+        hasRefused = true;
+    }
+
+    /** Returns whether the pool is full, or has refused a charge since the previous call. */
+    boolean takeRefusalFlag() {
+        boolean wasSet = hasRefused;
+        hasRefused = false;
+        return wasSet || getFreeBytes(Kind.SESSION) <= 0;
+    }
+
     long getGuaranteedBytes(MemoryUse use) {
-        return use.getKind() == Kind.COMMIT ? reserveBytes : getLimitBytes(use) / GUARANTEE_DIVISOR;
+        return switch (use) {
+case DATABASE_STATES -> reserveBytes;
+case SMALL_WRITES -> getLimitBytes(use) / 2;
+default -> getLimitBytes(use) / GUARANTEE_DIVISOR;
+};
     }
 
     /** Returns what accounts of {@code kind} may still charge. It is negative if the pool is overdrawn. */

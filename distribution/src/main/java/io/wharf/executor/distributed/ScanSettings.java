@@ -1,5 +1,6 @@
 package io.wharf.executor.distributed;
 
+import io.wharf.common.memory.MemoryPool;
 import java.time.Duration;
 
 /**
@@ -24,7 +25,7 @@ public record ScanSettings(
                 nodeId,
                 groupName,
                 minRowCount,
-                Runtime.getRuntime().maxMemory() / 16,
+                MemoryPool.HEAP.getHeapBytes() / 16,
                 Duration.ofSeconds(3),
                 Duration.ofSeconds(15),
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8));

@@ -20,7 +20,7 @@ public final class SessionMemory {
             return new Limits(
                     MemoryUse.PREPARED_STATEMENTS.getLimitBytes(),
                     MemoryUse.UNREAD_RESULTS.getLimitBytes(),
-                    Runtime.getRuntime().maxMemory() / 3);
+                    MemoryUse.OPEN_SNAPSHOTS.getLimitBytes());
         }
     }
 

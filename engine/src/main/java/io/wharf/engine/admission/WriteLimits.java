@@ -1,5 +1,6 @@
 package io.wharf.engine.admission;
 
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import java.time.Duration;
 
@@ -14,7 +15,7 @@ public record WriteLimits(int maxBulkStatementCount, Duration bulkQueueTimeout, 
     private static final long HEAP_BYTES_PER_BULK_STATEMENT = 1L << 30;
 
     public static WriteLimits createDefault() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
+        long heapBytes = MemoryPool.HEAP.getHeapBytes();
         int bulkStatementCount = Math.clamp(heapBytes / HEAP_BYTES_PER_BULK_STATEMENT, 2, 16);
         return new WriteLimits(bulkStatementCount, Duration.ofSeconds(60), MemoryUse.SMALL_WRITES.getLimitBytes());
     }

@@ -1,5 +1,7 @@
 package io.wharf.executor.worker;
 
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.reflect.Reflection;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.CancellationPoints;
@@ -21,7 +23,7 @@ final class ExpressionCallback {
 
     /** An OutOfMemoryError would end the worker, and with it the queries of other sessions. */
     private static final AllocationBudget BUDGET = new AllocationBudget(
-            Runtime.getRuntime().maxMemory() / 4 * 3, Runtime.getRuntime().maxMemory() / 2, 1);
+            MemoryPool.HEAP.openAccount(MemoryUse.WORKER_VALUES), MemoryPool.HEAP.getHeapBytes() / 2, 1);
 
     private final JavaCall call;
     private final int callbackIndex;

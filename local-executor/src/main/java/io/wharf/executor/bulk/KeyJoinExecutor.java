@@ -1,5 +1,7 @@
 package io.wharf.executor.bulk;
 
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.base.Suppliers;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.vector.RowStream;
@@ -58,7 +60,8 @@ public final class KeyJoinExecutor implements AutoCloseable {
     private final Settings settings;
     private final ExecutorService pool;
     private final TaskStream.Workers workers;
-    private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
+    private final MemoryAccount memory = MemoryPool.HEAP.openAccount(MemoryUse.JOIN_WINDOWS);
+private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
 
     public KeyJoinExecutor(DataFileCache files, Settings settings) {
         this.files = files;
@@ -113,12 +116,21 @@ public final class KeyJoinExecutor implements AutoCloseable {
                 : null;
     }
 
-    /** Returns null if the node already runs {@link #MAX_RUNNING_COUNT} joins. */
+    /** Returns null if the node already runs {@link #MAX_RUNNING_COUNT} joins, or the memory pool has no room for another. */
     @Nullable
     RowStream tryStartJoin(MergeOperator merge, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
         if (!permits.tryAcquire()) {
             return null;
         }
+long windowBytes = WINDOWS_PER_QUERY * settings.maxWindowBytes;
+if (!memory.tryAcquireBytes(windowBytes, Long.MAX_VALUE)) {
+permits.release();
+return null;
+}
+Runnable releaseJoin = () -> {
+memory.addBytes(-windowBytes);
+permits.release();
+};
         try {
             return new TaskStream(
                     new KeyJoin(
@@ -127,11 +139,11 @@ public final class KeyJoinExecutor implements AutoCloseable {
                             context,
                             sourceQuery.get().execute(context),
                             settings.maxWindowBytes,
-                            permits::release),
+                            releaseJoin),
                     workers,
                     context.cancellation());
         } catch (RuntimeException | Error failure) {
-            permits.release();
+releaseJoin.run();
             throw failure;
         }
     }

@@ -1,5 +1,6 @@
 package io.wharf.executor.merge;
 
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
@@ -20,7 +21,7 @@ import java.util.function.Function;
  */
 public record RowProgram(Plan plan, List<Symbol> inputs) {
     /** The most bytes that the expressions of a write may yield for one batch of rows. */
-    public static final long MAX_OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    public static final long MAX_OUTPUT_BYTES = MemoryPool.HEAP.getHeapBytes() / 16;
 
     private static final String INPUT_NAME = "program_input";
 

@@ -1,5 +1,6 @@
 package io.wharf.maintenance.collection;
 
+import io.wharf.commit.log.StateLimit;
 import io.wharf.catalog.Catalog;
 import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
@@ -14,9 +15,11 @@ final class DroppedDatabaseCollector implements Collector {
     private final String databaseId;
     private final CommitEnvironment environment;
     private final ManifestLog log;
+private final StateLimit stateLimit;
     private final long expiresAtNanos;
 
-    DroppedDatabaseCollector(String databaseId, CommitEnvironment environment, Duration retention) {
+    DroppedDatabaseCollector(String databaseId, CommitEnvironment environment, StateLimit stateLimit, Duration retention) {
+this.stateLimit = stateLimit;
         this.databaseId = databaseId;
         this.environment = environment;
         this.log = new ManifestLog(environment.store(), databaseId);
@@ -31,7 +34,7 @@ final class DroppedDatabaseCollector implements Collector {
     /** The node that ran DROP DATABASE may have died before it wrote the final fence. */
     @Override
     public void fixHorizon() {
-        new LogFollower(log, environment.tableStorage()).appendFence(LogHead.DROPPED_EPOCH);
+        new LogFollower(log, environment.tableStorage(), stateLimit).appendFence(LogHead.DROPPED_EPOCH);
     }
 
     @Override

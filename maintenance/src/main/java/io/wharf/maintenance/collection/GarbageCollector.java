@@ -1,5 +1,6 @@
 package io.wharf.maintenance.collection;
 
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
 import com.google.common.primitives.Ints;
@@ -62,7 +63,7 @@ public final class GarbageCollector {
         this(
                 commitService,
                 retention,
-                Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / BYTES_PER_KEY));
+                Ints.saturatedCast(MemoryPool.HEAP.getHeapBytes() / HEAP_DIVISOR / BYTES_PER_KEY));
     }
 
     /** The collector remembers at most {@code maxKeyCount} dead objects, in equal shares for its databases. */
@@ -134,7 +135,7 @@ public final class GarbageCollector {
 
     private Collector createCollector(DatabaseRecord database) {
         return database.dropped()
-                ? new DroppedDatabaseCollector(database.id(), commitService.getEnvironment(), retention)
+                ? new DroppedDatabaseCollector(database.id(), commitService.getEnvironment(), commitService.createStateLimit(database.id()), retention)
                 : new LiveDatabaseCollector(
                         commitService.getDatabase(database),
                         commitService.getEnvironment(),

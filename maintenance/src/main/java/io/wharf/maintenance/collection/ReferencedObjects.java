@@ -1,5 +1,7 @@
 package io.wharf.maintenance.collection;
 
+import com.google.common.collect.Lists;
+import java.lang.ref.SoftReference;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.wharf.table.proto.ObjectReference;
@@ -15,17 +17,19 @@ final class ReferencedObjects {
     /** The keys that an earlier state referred to and a later one did not. */
     private final Set<String> releasedKeys = new HashSet<>();
 
-    private @Nullable DatabaseState state;
+    /** Soft, because it would keep the state of each database that the node maintains and no longer follows. */
+private @Nullable SoftReference<DatabaseState> lastState;
 
     /** Adds to {@code candidates} the keys that were released up to {@code newState}, and removes those that it refers to. */
     void updateCandidates(Set<String> candidates, DatabaseState newState) {
-        List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
-        List<ObjectReference> removed = state == null ? List.of() : state.listObjectsChangedFrom(newState);
-        state = newState;
+        DatabaseState state = lastState == null ? null : lastState.get();
+List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
+        List<String> removedKeys = state == null ? List.copyOf(keys) : Lists.transform(state.listObjectsChangedFrom(newState), ObjectReference::getKey);
+lastState = new SoftReference<>(newState);
         added.forEach(object -> keys.add(object.getKey()));
-        for (ObjectReference object : removed) {
-            if (keys.remove(object.getKey(), 1) == 1) {
-                releasedKeys.add(object.getKey());
+        for (String key : removedKeys) {
+if (keys.remove(key, 1) == 1) {
+releasedKeys.add(key);
             }
         }
         candidates.addAll(releasedKeys);

@@ -3,6 +3,7 @@ package io.wharf.server.cli;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.CLibrary;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -81,7 +82,7 @@ final class HeapPreallocator {
     }
 
     private static long computeTargetBytes() {
-        long maxBytes = Runtime.getRuntime().maxMemory();
+        long maxBytes = MemoryPool.HEAP.getHeapBytes();
         long committedBytes = Runtime.getRuntime().totalMemory();
         return Math.clamp(
                 committedBytes + Math.min(committedBytes / 2, MAX_HEADROOM_BYTES),

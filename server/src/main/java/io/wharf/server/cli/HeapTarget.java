@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.common.memory.MemoryPool;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * is a fault in the host that can stall all threads. See journal/heap-growth.md.
  */
 final class HeapTarget {
-    private static final long HEADROOM_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 5, 1L << 30, 3L << 30);
+    private static final long HEADROOM_BYTES = Math.clamp(MemoryPool.HEAP.getHeapBytes() / 5, 1L << 30, 3L << 30);
     private static final long PERIOD_MILLIS = 500;
 
     private HeapTarget() {}
@@ -36,7 +37,7 @@ final class HeapTarget {
     private static void updateLimit(MemoryPoolMXBean oldGeneration) {
         long liveBytes = oldGeneration.getCollectionUsage().getUsed();
         long limitBytes = Math.min(
-                liveBytes + liveBytes / 2 + HEADROOM_BYTES, Runtime.getRuntime().maxMemory());
+                liveBytes + liveBytes / 2 + HEADROOM_BYTES, MemoryPool.HEAP.getHeapBytes());
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
     }

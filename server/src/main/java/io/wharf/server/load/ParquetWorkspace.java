@@ -1,5 +1,6 @@
 package io.wharf.server.load;
 
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -46,7 +47,7 @@ final class ParquetWorkspace implements Closeable {
             }
             DuckDbInstance duckDb = DuckDbInstance.open(new DuckDbSettings(
                     Runtime.getRuntime().availableProcessors(),
-                    Runtime.getRuntime().maxMemory(),
+                    MemoryPool.HEAP.getHeapBytes(),
                     temporaryDirectory.resolve("spill"),
                     List.copyOf(directories),
                     false));

@@ -1,5 +1,9 @@
 package io.wharf.server.node;
 
+import java.util.Locale;
+import io.wharf.common.memory.HeapMonitor;
+import io.wharf.common.memory.MemoryUse;
+import io.wharf.common.memory.MemoryPool;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -76,6 +80,7 @@ public record ComputeNode(
         // The registration replaces a running node with this id, so a process that cannot listen must fail before it.
         new ServerSocket(address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
         SSLContext clientTls = createClientTls();
+runtime.addService(new HeapMonitor(MemoryPool.HEAP));
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         ClusterStore clusterStore = StoreConnection.retryUntilAvailable(() -> {
             RegistrationCheck.checkNoEarlierRelease(connection.getStore(), CommitOptions.DEFAULT);
@@ -195,7 +200,7 @@ public record ComputeNode(
     /** Opens the DuckDB instance that only decodes unpaged Parquet files. */
     public static DuckDbInstance openFileCodec(Path cacheDirectory) {
         return DuckDbInstance.open(new DuckDbSettings(
-                1, Runtime.getRuntime().maxMemory(), cacheDirectory.resolve("spill"), List.of(), false));
+                1, MemoryPool.HEAP.getHeapBytes(), cacheDirectory.resolve("spill"), List.of(), false));
     }
 
     private GeneralExecutor openGeneralExecutor(TableStorage tableStorage) throws IOException {
@@ -206,7 +211,7 @@ public record ComputeNode(
                 configuredBytes > 0
                         ? configuredBytes
                         : GeneralExecutorSettings.computeDefaultMemoryBytes(
-                                Runtime.getRuntime().maxMemory(),
+                                MemoryPool.HEAP.getHeapBytes(),
                                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                                         .getTotalMemorySize()));
         return runtime.addService(new GeneralExecutor(tableStorage.getFileCache(), settings));
@@ -257,7 +262,10 @@ public record ComputeNode(
             CommitService commits,
             TableStorage tableStorage,
             CircuitBreakingStore store) {
-        Gauge.builder("wharf.sessions", server::getSessionCount).register(registry);
+        for (MemoryUse use : MemoryUse.values()) {
+Gauge.builder("wharf.memory.bytes", () -> MemoryPool.HEAP.getUsedBytes(use)).tag("use", use.name().toLowerCase(Locale.ROOT)).register(registry);
+}
+Gauge.builder("wharf.sessions", server::getSessionCount).register(registry);
         Gauge.builder(
                         "wharf.owned.databases",
                         () -> store.isAvailable() ? commits.getOwnedVersions().size() : 0)

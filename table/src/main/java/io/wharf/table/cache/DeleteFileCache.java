@@ -1,5 +1,6 @@
 package io.wharf.table.cache;
 
+import io.wharf.common.memory.RevocableMemory;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
@@ -15,13 +16,14 @@ import java.util.function.Supplier;
  * Decoded delete files by object key. The owner can check a commit only while its delete files are cached, so the newest file
  * must always be admitted: eviction is LRU, not by frequency as in Caffeine, and weights are capped. Thread-safe.
  */
-public final class DeleteFileCache {
+public final class DeleteFileCache implements RevocableMemory {
     private static final int BYTES_PER_SLOT = 48;
     private static final Duration EXPIRY = Duration.ofMinutes(5);
 
     private record Retention(DeleteFile file) {}
 
     private final Cache<String, DeleteFile> files;
+private volatile long heapCapacityBytes = Long.MAX_VALUE;
     /** The files of the commits that wait for their check, which need not fit the capacity together. */
     private final Map<String, Retention> retentions =
             new MapMaker().weakValues().makeMap();
@@ -39,6 +41,20 @@ public final class DeleteFileCache {
     public void putFile(String key, RowIdSet ids) {
         files.put(key, new DeleteFile(ids));
     }
+
+@Override
+public long getHeapBytes() {
+return BYTES_PER_SLOT * files.asMap().values().stream().mapToLong(file -> file.getIds().getSlotCount()).sum();
+}
+
+/** Guava cannot resize a cache, so each reduction empties it. The files of waiting commits stay. */
+@Override
+public void setHeapCapacity(long capacityBytes) {
+if (capacityBytes < heapCapacityBytes && capacityBytes < getHeapBytes()) {
+files.invalidateAll();
+}
+heapCapacityBytes = capacityBytes;
+}
 
     public boolean containsFile(String key) {
         return files.getIfPresent(key) != null || retentions.containsKey(key);

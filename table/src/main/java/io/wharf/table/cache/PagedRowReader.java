@@ -38,7 +38,7 @@ final class PagedRowReader {
     private static final int MAX_LOOKUP_ROW_COUNT = 10_000;
 
     private final BlockCache cache;
-    private final MemoryLimiter memory = new MemoryLimiter(MemoryUse.PAGE_READS.getLimitBytes());
+    private final MemoryLimiter memory = new MemoryLimiter(MemoryUse.PAGE_READS);
 
     /** Many more threads than cores may wait for the store. */
     private final Semaphore decoderPermits = new Semaphore(Runtime.getRuntime().availableProcessors());

@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class RowDifference {
     /** Addresses, keys and their hash tables take about 100 bytes for each row. */
-    private static final long MAX_ROW_COUNT = Runtime.getRuntime().maxMemory() / 200;
+    private static final long MAX_ROW_COUNT = MemoryPool.HEAP.getHeapBytes() / 200;
 
     private final TableState older;
     private final TableState newer;

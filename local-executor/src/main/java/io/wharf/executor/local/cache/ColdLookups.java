@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.memory.MemoryPool;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
@@ -32,7 +33,7 @@ final class ColdLookups {
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
 
     /** The row readers allocate outside the budget of the query. */
-    private static final long MAX_GATHERED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final long MAX_GATHERED_BYTES = MemoryPool.HEAP.getHeapBytes() / 16;
 
     private static final long TRANSFER_TIMEOUT_SECONDS = 10;
 

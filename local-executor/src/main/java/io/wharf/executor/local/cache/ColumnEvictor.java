@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.memory.RevocableMemory;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Selects the cached columns to evict. A column's priority is highest while scans use it, since they cannot run
  * locally without it. While only lookups use it, the priority is their frequency in its file. Thread-safe.
  */
-final class ColumnEvictor {
+final class ColumnEvictor implements RevocableMemory {
     static final long SCAN_PRIORITY = Long.MAX_VALUE;
     private static final long IDLE_PRIORITY = 0;
 
@@ -87,7 +88,22 @@ final class ColumnEvictor {
         }
     }
 
-    long getSlackBytes() {
+    @Override
+public long getHeapBytes() {
+return storage.getHeapBytes();
+}
+
+/** Unlike a load, the memory pool also displaces the columns that scans use. */
+@Override
+public synchronized void setHeapCapacity(long capacityBytes) {
+storage.setHeapCapacity(capacityBytes);
+if (storage.isHeapExceeded()) {
+ranking = new Ranking(0, 0, List.of());
+rankCandidates().stream().takeWhile(_ -> storage.isHeapExceeded()).forEach(candidate -> candidate.file.evictColumn(candidate.column));
+}
+}
+
+long getSlackBytes() {
         return storage.getDiskCapacityBytes() / SLACK_DIVISOR;
     }
 

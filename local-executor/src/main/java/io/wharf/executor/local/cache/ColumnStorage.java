@@ -43,13 +43,15 @@ final class ColumnStorage {
     private static final long MAX_RESERVED_DISK_BYTES = 3L << 30;
 
     private final Path directory;
-    private final long heapCapacityBytes;
+    
     private final long maxDiskBytes;
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
     private final AtomicLong unmapCount = new AtomicLong();
 
-    /** At most {@link #maxDiskBytes}, and less while the disk is nearly full. */
+    private volatile long heapCapacityBytes;
+
+/** At most {@link #maxDiskBytes}, and less while the disk is nearly full. */
     private volatile long diskCapacityBytes;
 
     /** The cached column to which an allocation belongs. */
@@ -102,7 +104,15 @@ final class ColumnStorage {
         return Math.max(0, heapCapacityBytes / 2 - heapBytes.get());
     }
 
-    boolean isHeapExceeded() {
+    long getHeapBytes() {
+return heapBytes.get();
+}
+
+void setHeapCapacity(long capacityBytes) {
+heapCapacityBytes = capacityBytes;
+}
+
+boolean isHeapExceeded() {
         return heapBytes.get() > heapCapacityBytes;
     }
 

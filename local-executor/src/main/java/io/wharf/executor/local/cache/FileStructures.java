@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
@@ -20,9 +21,9 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** A load holds the column's pages, its packed parts and their concatenation. */
     private static final int LOAD_MEMORY_FACTOR = 3;
 
-    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(MemoryUse.COLUMN_LOADS.getLimitBytes());
+    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(MemoryUse.COLUMN_LOADS);
 
-    private static final long MAX_COLUMN_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final long MAX_COLUMN_BYTES = MemoryPool.HEAP.getHeapBytes() / 16;
 
     private final DataFile file;
     private final ColumnCache cache;
