@@ -23,7 +23,7 @@ before it takes the lease. If none does, the holder takes over without a limit. 
 **Failed attempt.** At first there was no last resort, and the last node that could flush had the same limit. A model-run tester showed that a database whose masks
 had grown past 60% on its owner then had no owner after a plain restart, although it fitted in the heap.
 
-**Still open.** The last resort exits if the database does not fit. The tester also saw a node of 512 MiB exit 33 s after it took four of eight databases within the limit,
+**Later fixed by [spilling](memory-pool.md).** The last resort exited if the database did not fit. The tester also saw a node of 512 MiB exit 33 s after it took four of eight databases within the limit,
 probably at their first checkpoints. With 1 GiB it survived, but refused all writes, because an owner does so from a quarter to three eighths of its heap.
 
-**Tests.** `FollowerHeapTest`, with two expected failures for what is open, and `SmallHeapTakeoverTest` with the default limits.
+**Tests.** `FollowerHeapTest`, and `SmallHeapTakeoverTest` with the default limits.

@@ -43,8 +43,8 @@ class MemoryPoolTest {
         MemoryAccount writes = pool.openAccount(MemoryUse.SMALL_WRITES);
 
         assertThat(pool.openAccount(MemoryUse.FILE_BUFFERS).tryAcquireBytes(15 * MIB)).isTrue();
-        assertThat(writes.tryAcquireBytes(MIB)).isFalse();
-        assertThat(writes.tryAcquireBytes(MIB / 2)).isTrue();
+        assertThat(writes.tryAcquireBytes(5 * MIB)).isFalse();
+        assertThat(writes.tryAcquireBytes(4 * MIB)).isTrue();
     }
 
     @Test

@@ -49,7 +49,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     private final BlockDirectory directory;
     private final BlockFetcher fetcher;
     private final SharedLoads<String, BlockChecksums> checksumLoads = new SharedLoads<>();
-    private final MemoryLimiter prefetchMemory = new MemoryLimiter(MemoryUse.READ_AHEAD.getLimitBytes());
+    private final MemoryLimiter prefetchMemory = new MemoryLimiter(MemoryUse.READ_AHEAD);
     private final Cache<MetadataKey, Metadata> metadata = MemoryPool.HEAP.registerCache(
             MemoryUse.OBJECT_METADATA,
             Caffeine.newBuilder()
