@@ -28,8 +28,9 @@ Heaps of 1 GiB, one run each, on a busy machine. No node exited. The cost of a c
 
 ## Wrong guesses
 
-The table is from a build with both of these.
+The table is from a build with all of these.
 
 - **The old generation after a major collection is the live size.** Under ZGC it also has what was promoted meanwhile. With an
   allowance of 8%, a node of 384 MiB refused ordinary statements. The allowance is now 20% plus 64 MiB, and two collections must agree.
 - **A sixteenth of each share keeps small requests running.** A third of the small writes of the mixed load were refused. They now keep half.
+- **The factor can follow from the caches' shares.** Once those added up to 70%, the column cache shrank in a nearly empty pool. It now follows from their sizes.

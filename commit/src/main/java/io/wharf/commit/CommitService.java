@@ -1,6 +1,5 @@
 package io.wharf.commit;
 
-import io.wharf.commit.log.StateLimit;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -11,6 +10,7 @@ import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.StateLimit;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.node.Membership;
@@ -320,11 +320,11 @@ public final class CommitService implements AutoCloseable {
     }
 
     /** Returns the heap limit for a further copy of a database's state. */
-public StateLimit createStateLimit(String databaseId) {
-return node.replicas().createStateLimit(databaseId);
-}
+    public StateLimit createStateLimit(String databaseId) {
+        return node.replicas().createStateLimit(databaseId);
+    }
 
-/** Returns whether this node refuses the database, because its state does not fit in the heap. */
+    /** Returns whether this node refuses the database, because its state does not fit in the heap. */
     public boolean isOverHeapLimit(String databaseId) {
         Replica replica = node.replicas().getReplicas().get(databaseId);
         return replica != null && replica.getFollower().isOverLimit();

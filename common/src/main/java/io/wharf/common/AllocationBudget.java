@@ -1,9 +1,8 @@
 package io.wharf.common;
 
 import io.wharf.common.memory.MemoryAccount;
-import io.wharf.common.memory.MemoryUse;
 import io.wharf.common.memory.MemoryPool;
-import java.util.concurrent.atomic.AtomicLong;
+import io.wharf.common.memory.MemoryUse;
 import java.util.function.Supplier;
 
 /**
@@ -16,7 +15,9 @@ public final class AllocationBudget {
 
     /** The budget of a compute node. Work that exceeds it runs in a worker process, whose failure the node survives. */
     public static final AllocationBudget NODE = new AllocationBudget(
-            MemoryPool.HEAP.openAccount(MemoryUse.QUERY_VALUES), MemoryPool.HEAP.getHeapBytes() / 8, MAX_EXPANSION_FACTOR);
+            MemoryPool.HEAP.openAccount(MemoryUse.QUERY_VALUES),
+            MemoryPool.HEAP.getHeapBytes() / 8,
+            MAX_EXPANSION_FACTOR);
 
     /** Row limits bound the memory of values up to this size. */
     private static final int NARROW_VALUE_BYTES = 256;
@@ -29,7 +30,6 @@ public final class AllocationBudget {
     private final MemoryAccount account;
     private final long maxRunBytes;
     private final long maxValueBytes;
-    
 
     /** One value may have {@code maxRunBytes / expansionFactor} bytes. */
     public AllocationBudget(MemoryAccount account, long maxRunBytes, int expansionFactor) {

@@ -1,8 +1,8 @@
 package io.wharf.common;
 
 import io.wharf.common.memory.MemoryAccount;
-import io.wharf.common.memory.MemoryUse;
 import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -12,16 +12,16 @@ import java.util.function.Supplier;
  */
 public final class MemoryLimiter {
     private final MemoryAccount account;
-private final Semaphore freeKibibytes;
+    private final Semaphore freeKibibytes;
     private final Semaphore largeTaskPermit = new Semaphore(1, true);
     private final int halfCapacityKibibytes;
 
     public MemoryLimiter(MemoryUse use) {
-this(use, use.getLimitBytes());
-}
+        this(use, use.getLimitBytes());
+    }
 
-public MemoryLimiter(MemoryUse use, long capacityBytes) {
-account = MemoryPool.HEAP.openAccount(use, capacityBytes);
+    public MemoryLimiter(MemoryUse use, long capacityBytes) {
+        account = MemoryPool.HEAP.openAccount(use, capacityBytes);
         halfCapacityKibibytes = Math.clamp(capacityBytes / 2048, 1, Integer.MAX_VALUE / 2);
         freeKibibytes = new Semaphore(2 * halfCapacityKibibytes);
     }
@@ -30,16 +30,17 @@ account = MemoryPool.HEAP.openAccount(use, capacityBytes);
     public <T> T runTask(long sizeBytes, Supplier<T> task) {
         long kibibytes = Math.ceilDiv(sizeBytes, 1024);
         Supplier<T> chargedTask = () -> {
-account.addBytes(sizeBytes);
-try {
-return task.get();
-} finally {
-account.addBytes(-sizeBytes);
-}
-};
-return kibibytes <= halfCapacityKibibytes
+            account.addBytes(sizeBytes);
+            try {
+                return task.get();
+            } finally {
+                account.addBytes(-sizeBytes);
+            }
+        };
+        return kibibytes <= halfCapacityKibibytes
                 ? runWithPermits(freeKibibytes, (int) kibibytes, chargedTask)
-                : runWithPermits(largeTaskPermit, 1, () -> runWithPermits(freeKibibytes, halfCapacityKibibytes, chargedTask));
+                : runWithPermits(
+                        largeTaskPermit, 1, () -> runWithPermits(freeKibibytes, halfCapacityKibibytes, chargedTask));
     }
 
     public static <T> T runWithPermits(Semaphore semaphore, int permitCount, Supplier<T> task) {

@@ -2,14 +2,15 @@ package io.wharf.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.common.memory.MemoryUse;
 import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import org.junit.jupiter.api.Test;
 
 class AllocationBudgetTest {
     private static final int MIB = 1 << 20;
 
-    private final AllocationBudget budget = new AllocationBudget(MemoryPool.HEAP.openAccount(MemoryUse.QUERY_VALUES, 10 * MIB), 8 * MIB, 1);
+    private final AllocationBudget budget =
+            new AllocationBudget(MemoryPool.HEAP.openAccount(MemoryUse.QUERY_VALUES, 10 * MIB), 8 * MIB, 1);
 
     @Test
     void runsShareCapacityAndReleaseIt() {

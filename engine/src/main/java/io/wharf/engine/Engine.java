@@ -1,14 +1,14 @@
 package io.wharf.engine;
 
-import io.wharf.common.memory.MemoryAccount;
-import io.wharf.common.memory.MemoryUse;
-import io.wharf.common.memory.MemoryPool;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.engine.access.AccessMigration;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.access.PolicyCommitter;
@@ -53,7 +53,7 @@ public final class Engine implements SqlService, AutoCloseable {
     private final ScheduledThreadPoolExecutor timer;
     private final NodeServices services;
     private final AccessMigration accessMigration;
-private final MemoryAccount snapshotAccount;
+    private final MemoryAccount snapshotAccount;
     private final WriteCombiners combiners = new WriteCombiners();
 
     public Engine(
@@ -89,8 +89,10 @@ private final MemoryAccount snapshotAccount;
                 new ConcurrentHashMap<>(),
                 timer);
         accessMigration = new AccessMigration(services.policies());
-        snapshotAccount = MemoryPool.HEAP.openAccount(MemoryUse.OPEN_SNAPSHOTS, options.sessionLimits().maxSnapshotBytes());
-var _ = timer.scheduleWithFixedDelay(FatalErrors.guardTask(() -> SnapshotHeapLimit.enforceLimit(sessions, snapshotAccount)),
+        snapshotAccount = MemoryPool.HEAP.openAccount(
+                MemoryUse.OPEN_SNAPSHOTS, options.sessionLimits().maxSnapshotBytes());
+        var _ = timer.scheduleWithFixedDelay(
+                FatalErrors.guardTask(() -> SnapshotHeapLimit.enforceLimit(sessions, snapshotAccount)),
                 1,
                 1,
                 TimeUnit.SECONDS);
@@ -165,7 +167,7 @@ var _ = timer.scheduleWithFixedDelay(FatalErrors.guardTask(() -> SnapshotHeapLim
     @Override
     public void close() {
         timer.shutdownNow();
-snapshotAccount.setUsedBytes(0);
+        snapshotAccount.setUsedBytes(0);
         services.temporarySchemas().close();
         services.locks().close();
     }

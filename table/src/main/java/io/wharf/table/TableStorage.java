@@ -1,7 +1,5 @@
 package io.wharf.table;
 
-import io.wharf.common.memory.MemoryAccount;
-import io.wharf.common.memory.MemoryPool;
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -10,6 +8,8 @@ import io.wharf.common.ClusterFormat;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.ReadAdmission;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.ParquetFiles;
@@ -38,7 +38,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -99,14 +98,13 @@ public final class TableStorage implements AutoCloseable {
     private final KeyCache keyCache = new KeyCache();
     private final WorkerPool computeWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
-    private final SharedKeyFilters keyFilters =
-            new SharedKeyFilters(MemoryPool.HEAP.getHeapBytes() / 8);
+    private final SharedKeyFilters keyFilters = new SharedKeyFilters(MemoryPool.HEAP.getHeapBytes() / 8);
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
     private final Semaphore writeBufferMebibytes;
     private final MemoryLimiter encodingMemory;
     private final MemoryLimiter checkpointMemory = new MemoryLimiter(MemoryUse.CHECKPOINT_CHUNKS);
     private final MemoryAccount unendedFiles;
-private final MemoryAccount endedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS);
+    private final MemoryAccount endedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS);
     private volatile UploadListener uploadListener = (_, _) -> {};
     private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
 
@@ -126,8 +124,9 @@ private final MemoryAccount endedFiles = MemoryPool.HEAP.openAccount(MemoryUse.F
         fileCache = new ParquetFileCache(this);
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
         unendedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
-MemoryPool.HEAP.registerCache(MemoryUse.DELETE_FILE_CACHE, MemoryUse.DELETE_FILE_CACHE.getLimitBytes(), deleteFiles);
-encodingMemory = new MemoryLimiter(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
+        MemoryPool.HEAP.registerCache(
+                MemoryUse.DELETE_FILE_CACHE, MemoryUse.DELETE_FILE_CACHE.getLimitBytes(), deleteFiles);
+        encodingMemory = new MemoryLimiter(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
         writeBufferMebibytes = new Semaphore(convertToPermits(options.writeBufferBytes), true);
     }
 
@@ -292,7 +291,7 @@ encodingMemory = new MemoryLimiter(MemoryUse.FILE_BUFFERS, options.writeBufferBy
     @CanIgnoreReturnValue
     public boolean addUnendedFileBytes(long sizeBytes) {
         unendedFiles.addBytes(sizeBytes);
-return unendedFiles.getFreeBytes() < 0;
+        return unendedFiles.getFreeBytes() < 0;
     }
 
     /** Bounds the row groups that are being encoded, each of which needs two more copies of a column. */
@@ -309,10 +308,10 @@ return unendedFiles.getFreeBytes() < 0;
         int permitCount = convertToPermits(Math.min(sizeBytes, options.writeBufferBytes));
         Cancellation.acquireCancellably(writeBufferMebibytes, permitCount);
         endedFiles.addBytes(sizeBytes);
-return () -> {
-endedFiles.addBytes(-sizeBytes);
-writeBufferMebibytes.release(permitCount);
-};
+        return () -> {
+            endedFiles.addBytes(-sizeBytes);
+            writeBufferMebibytes.release(permitCount);
+        };
     }
 
     public ObjectReference uploadDeleteFile(String key, RowIdSet ids) {

@@ -1,8 +1,5 @@
 package io.wharf.commit.log;
 
-import io.wharf.common.memory.MemoryAccount;
-import io.wharf.common.memory.MemoryUse;
-import io.wharf.common.memory.MemoryPool;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.CheckpointManifest;
 import io.wharf.common.SqlState;
@@ -97,8 +94,8 @@ public final class Checkpoints {
 
     static Optional<LogHead> findCheckpoint(ManifestLog log, String key, TableStorage tableStorage) {
         try (PastVersionBudget budget = new PastVersionBudget()) {
-return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage, budget));
-}
+            return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage, budget));
+        }
     }
 
     /** Returns the time of the checkpoint's last entry, or empty if the checkpoint has been deleted or has no time. */

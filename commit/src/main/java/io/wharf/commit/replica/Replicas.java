@@ -1,6 +1,5 @@
 package io.wharf.commit.replica;
 
-import io.wharf.commit.log.StateLimit;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -9,6 +8,7 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Lease;
 import io.wharf.catalog.NodePins;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.commit.log.StateLimit;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.SharedRefresh;
@@ -89,17 +89,12 @@ public final class Replicas {
     }
 
     private Replica createReplica(String databaseId) {
-        return new Replica(
-                databaseId,
-                environment,
-                executor,
-                this::publishPins,
-                createStateLimit(databaseId));
-}
+        return new Replica(databaseId, environment, executor, this::publishPins, createStateLimit(databaseId));
+    }
 
-public StateLimit createStateLimit(String databaseId) {
-return new ReplicaHeapLimit(databaseId, replicas.values(), account, () -> getPriority(databaseId));
-}
+    public StateLimit createStateLimit(String databaseId) {
+        return new ReplicaHeapLimit(databaseId, replicas.values(), account, () -> getPriority(databaseId));
+    }
 
     /** An owner that has fenced the log limits its writers instead, and a dropped database needs its fence. */
     private Priority getPriority(String databaseId) {

@@ -33,14 +33,13 @@ final class CacheRevoker {
         }
     }
 
-    private final long stepBytes;
     private final Executor executor;
     private final List<Registration<?>> registrations = new CopyOnWriteArrayList<>();
     private final AtomicBoolean isResizePending = new AtomicBoolean();
+    private volatile long stepBytes = 1;
     private volatile int stepCount = MAX_STEP_COUNT;
 
-    CacheRevoker(long maxTotalBytes, Executor executor) {
-        this.stepBytes = Math.max(1, maxTotalBytes / MAX_STEP_COUNT);
+    CacheRevoker(Executor executor) {
         this.executor = executor;
     }
 
@@ -58,6 +57,16 @@ final class CacheRevoker {
                 .filter(registration -> registration.use == use)
                 .mapToLong(Registration::getSizeBytes)
                 .sum();
+    }
+
+    /** Estimates what the caches would hold at their full capacities, so that the share of an empty one shrinks no other. */
+    void measureDemand() {
+        int currentCount = stepCount;
+        stepBytes = 1
+                + registrations.stream()
+                        .mapToLong(registration -> Math.min(
+                                registration.maxBytes / MAX_STEP_COUNT, registration.getSizeBytes() / currentCount))
+                        .sum();
     }
 
     /** The capacities rise one step later than they fall, so that a load near a boundary does not resize them for each request. */

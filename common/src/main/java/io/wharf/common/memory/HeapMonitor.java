@@ -21,8 +21,8 @@ public final class HeapMonitor implements AutoCloseable {
     private static final long PERIOD_MILLIS = 100;
 
     // The pool leaves room for the node's fixed structures, and for fragmentation and floating garbage.
-private static final long FIXED_BYTES = 64 << 20;
-private static final int GARBAGE_PERCENT = 20;
+    private static final long FIXED_BYTES = 64 << 20;
+    private static final int GARBAGE_PERCENT = 20;
 
     private static final long MIN_REMEASUREMENT_MILLIS = 2000;
 
@@ -30,7 +30,7 @@ private static final int GARBAGE_PERCENT = 20;
     private static final int COLLECTION_TIME_DIVISOR = 20;
 
     private final MemoryPool pool;
-private final long allowanceBytes;
+    private final long allowanceBytes;
     private final MemoryAccount untracked;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("heap-monitor").daemon().factory());
@@ -38,17 +38,19 @@ private final long allowanceBytes;
     // Confined to the timer.
     private long collectionCount;
     private long previousTrackedBytes;
-private long previousExcessBytes;
+    private long previousExcessBytes;
     private long remeasurementNanos;
 
     public HeapMonitor(MemoryPool pool) {
-this(pool, FIXED_BYTES + pool.getHeapBytes() / 100 * GARBAGE_PERCENT);
-}
+        this(pool, FIXED_BYTES + pool.getHeapBytes() / 100 * GARBAGE_PERCENT);
+    }
 
-HeapMonitor(MemoryPool pool, long allowanceBytes) {
-this.allowanceBytes = allowanceBytes;
+    HeapMonitor(MemoryPool pool, long allowanceBytes) {
+        this.allowanceBytes = allowanceBytes;
         this.pool = pool;
         this.untracked = pool.openAccount(MemoryUse.UNTRACKED);
+        var _ = timer.scheduleWithFixedDelay(
+                FatalErrors.guardTask(pool::measureCaches), 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
         for (GarbageCollectorMXBean collector : ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class)) {
             if (MAJOR_COLLECTOR_NAMES.contains(collector.getName())) {
                 var _ = timer.scheduleWithFixedDelay(
@@ -71,17 +73,20 @@ this.allowanceBytes = allowanceBytes;
         if (collection != null) {
             collectionCount = collection.getId();
             long liveBytes = collection.getMemoryUsageAfterGc().entrySet().stream()
-                    .filter(space -> space.getKey().contains("Old") || space.getKey().contains("Tenured"))
+                    .filter(space ->
+                            space.getKey().contains("Old") || space.getKey().contains("Tenured"))
                     .mapToLong(space -> space.getValue().getUsed())
                     .sum();
             long excessBytes = Math.max(0, liveBytes - trackedBytes - allowanceBytes);
-// One collection may have promoted much garbage, so the next must confirm it.
-untracked.setUsedBytes(Math.min(excessBytes, previousExcessBytes));
-previousExcessBytes = excessBytes;
+            // One collection may have promoted much garbage, so the next must confirm it.
+            untracked.setUsedBytes(Math.min(excessBytes, previousExcessBytes));
+            previousExcessBytes = excessBytes;
             remeasurementNanos = System.nanoTime()
                     + TimeUnit.MILLISECONDS.toNanos(
                             Math.max(MIN_REMEASUREMENT_MILLIS, COLLECTION_TIME_DIVISOR * collection.getDuration()));
-        } else if (untracked.getUsedBytes() > 0 && System.nanoTime() - remeasurementNanos > 0 && pool.takeRefusalFlag()) {
+        } else if (untracked.getUsedBytes() > 0
+                && System.nanoTime() - remeasurementNanos > 0
+                && pool.takeRefusalFlag()) {
             // A node that refuses its work allocates too little to collect, and so would keep refusing.
             System.gc();
         }

@@ -58,12 +58,12 @@ public final class MemoryAccount {
     public boolean tryAcquireBytes(long sizeBytes, long maxUsedBytes) {
         long newBytes = changeBytes(sizeBytes);
         boolean exceedsLimit = sizeBytes > 0 && newBytes > maxUsedBytes;
-        boolean isRefused = exceedsLimit
-                || (sizeBytes > 0 && newBytes > guaranteedBytes && pool.getFreeBytes(use.getKind()) < 0);
+        boolean isRefused =
+                exceedsLimit || (sizeBytes > 0 && newBytes > guaranteedBytes && pool.getFreeBytes(use.getKind()) < 0);
         if (isRefused) {
-        if (!exceedsLimit) {
-        pool.recordRefusal();
-        }
+            if (!exceedsLimit) {
+                pool.recordRefusal();
+            }
             var _ = changeBytes(-sizeBytes);
         }
         pool.updateCacheCapacity();

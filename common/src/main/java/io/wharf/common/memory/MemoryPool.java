@@ -1,8 +1,8 @@
 package io.wharf.common.memory;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Policy;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.memory.MemoryUse.Kind;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -41,7 +41,7 @@ public final class MemoryPool {
 
     private volatile boolean hasRefused;
 
-/** {@code revocationExecutor} resizes the caches, so that a thread that charges an account may hold any lock. */
+    /** {@code revocationExecutor} resizes the caches, so that a thread that charges an account may hold any lock. */
     public MemoryPool(long heapBytes, Executor revocationExecutor) {
         this.heapBytes = heapBytes;
         this.capacityBytes = heapBytes / 100 * CAPACITY_PERCENT;
@@ -83,7 +83,7 @@ public final class MemoryPool {
 
     /** Registers and returns {@code cache}, whose weights and maximum weight must be in bytes. */
     @CanIgnoreReturnValue
-public <C extends Cache<?, ?>> C registerCache(MemoryUse use, C cache) {
+    public <C extends Cache<?, ?>> C registerCache(MemoryUse use, C cache) {
         requireRevocable(use, true);
         caches.registerCache(
                 use,
@@ -101,7 +101,10 @@ public <C extends Cache<?, ?>> C registerCache(MemoryUse use, C cache) {
 
     /** Returns the size of all caches and accounts but {@link MemoryUse#UNTRACKED}. */
     long getTrackedBytes() {
-        return Arrays.stream(MemoryUse.values()).filter(use -> use != MemoryUse.UNTRACKED).mapToLong(this::getUsedBytes).sum();
+        return Arrays.stream(MemoryUse.values())
+                .filter(use -> use != MemoryUse.UNTRACKED)
+                .mapToLong(this::getUsedBytes)
+                .sum();
     }
 
     void recordRefusal() {
@@ -117,10 +120,10 @@ public <C extends Cache<?, ?>> C registerCache(MemoryUse use, C cache) {
 
     long getGuaranteedBytes(MemoryUse use) {
         return switch (use) {
-case DATABASE_STATES -> reserveBytes;
-case SMALL_WRITES -> getLimitBytes(use) / 2;
-default -> getLimitBytes(use) / GUARANTEE_DIVISOR;
-};
+            case DATABASE_STATES -> reserveBytes;
+            case SMALL_WRITES -> getLimitBytes(use) / 2;
+            default -> getLimitBytes(use) / GUARANTEE_DIVISOR;
+        };
     }
 
     /** Returns what accounts of {@code kind} may still charge. It is negative if the pool is overdrawn. */
@@ -136,6 +139,12 @@ default -> getLimitBytes(use) / GUARANTEE_DIVISOR;
     void addBytes(MemoryUse use, long sizeBytes) {
         bytesByUse.addAndGet(use.ordinal(), sizeBytes);
         (use.getKind() == Kind.COMMIT ? commitBytes : sessionBytes).addAndGet(sizeBytes);
+    }
+
+    /** Caches do not report their growth, so {@link HeapMonitor} calls this periodically. */
+    void measureCaches() {
+        caches.measureDemand();
+        updateCacheCapacity();
     }
 
     void updateCacheCapacity() {

@@ -29,11 +29,11 @@ public enum MemoryUse {
     PEER_READS(Kind.SESSION, 3, "blocks that are being read for other nodes"),
     BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
-UNTRACKED(Kind.SESSION, 100, "objects that only the garbage collector has measured"),
+    UNTRACKED(Kind.SESSION, 100, "objects that only the garbage collector has measured"),
 
     /** A worker process has no other use, so it may take the reserve. */
-WORKER_VALUES(Kind.COMMIT, 70, "the values of a query worker's expressions"),
-CHECKPOINT_CHUNKS(Kind.COMMIT, 10, "parts of checkpoints that are being read or written"),
+    WORKER_VALUES(Kind.COMMIT, 70, "the values of a query worker's expressions"),
+    CHECKPOINT_CHUNKS(Kind.COMMIT, 10, "parts of checkpoints that are being read or written"),
     FILE_BUFFERS(Kind.COMMIT, 18, "the rows of bulk writes, flushes and compactions"),
     DATABASE_STATES(Kind.COMMIT, 40, "the unflushed rows and metadata of the databases in use");
 

@@ -1,8 +1,8 @@
 package io.wharf.engine.session;
 
-import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.FlushedRows;
 import java.time.Duration;
@@ -25,8 +25,8 @@ public final class SnapshotHeapLimit {
     private SnapshotHeapLimit() {}
 
     public static void enforceLimit(SessionRegistry sessions, MemoryAccount account) {
-// A pool that is full for a moment must end no session with an ordinary snapshot.
-long limitBytes = Math.max(account.getUsedBytes() + account.getFreeBytes(), account.getLimitBytes() / 2);
+        // A pool that is full for a moment must end no session with an ordinary snapshot.
+        long limitBytes = Math.max(account.getUsedBytes() + account.getFreeBytes(), account.getLimitBytes() / 2);
         Map<DatabaseState, Map<Object, Long>> buffersByState = new HashMap<>();
         Set<Object> keptBuffers = new HashSet<>();
         long keptBytes = 0;
@@ -53,7 +53,7 @@ long limitBytes = Math.max(account.getUsedBytes() + account.getFreeBytes(), acco
                                 "The transaction was not applied. End idle transactions sooner, or increase heap_mb."));
             }
         }
-account.setUsedBytes(keptBytes);
+        account.setUsedBytes(keptBytes);
     }
 
     /** Running statements come first, the oldest of them before the others. */

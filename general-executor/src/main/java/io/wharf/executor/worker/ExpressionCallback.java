@@ -1,10 +1,10 @@
 package io.wharf.executor.worker;
 
-import io.wharf.common.memory.MemoryUse;
-import io.wharf.common.memory.MemoryPool;
 import com.google.common.reflect.Reflection;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
 import io.wharf.data.vector.ColumnVector;

@@ -1,8 +1,8 @@
 package io.wharf.executor.bulk;
 
+import com.google.common.base.Suppliers;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
-import com.google.common.base.Suppliers;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
@@ -61,7 +61,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
     private final ExecutorService pool;
     private final TaskStream.Workers workers;
     private final MemoryAccount memory = MemoryPool.HEAP.openAccount(MemoryUse.JOIN_WINDOWS);
-private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
+    private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
 
     public KeyJoinExecutor(DataFileCache files, Settings settings) {
         this.files = files;
@@ -122,15 +122,15 @@ private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
         if (!permits.tryAcquire()) {
             return null;
         }
-long windowBytes = WINDOWS_PER_QUERY * settings.maxWindowBytes;
-if (!memory.tryAcquireBytes(windowBytes, Long.MAX_VALUE)) {
-permits.release();
-return null;
-}
-Runnable releaseJoin = () -> {
-memory.addBytes(-windowBytes);
-permits.release();
-};
+        long windowBytes = WINDOWS_PER_QUERY * settings.maxWindowBytes;
+        if (!memory.tryAcquireBytes(windowBytes, Long.MAX_VALUE)) {
+            permits.release();
+            return null;
+        }
+        Runnable releaseJoin = () -> {
+            memory.addBytes(-windowBytes);
+            permits.release();
+        };
         try {
             return new TaskStream(
                     new KeyJoin(
@@ -143,7 +143,7 @@ permits.release();
                     workers,
                     context.cancellation());
         } catch (RuntimeException | Error failure) {
-releaseJoin.run();
+            releaseJoin.run();
             throw failure;
         }
     }

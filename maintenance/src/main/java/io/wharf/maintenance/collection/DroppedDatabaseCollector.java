@@ -1,11 +1,11 @@
 package io.wharf.maintenance.collection;
 
-import io.wharf.commit.log.StateLimit;
 import io.wharf.catalog.Catalog;
 import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.StateLimit;
 import io.wharf.commit.node.CommitEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -15,11 +15,12 @@ final class DroppedDatabaseCollector implements Collector {
     private final String databaseId;
     private final CommitEnvironment environment;
     private final ManifestLog log;
-private final StateLimit stateLimit;
+    private final StateLimit stateLimit;
     private final long expiresAtNanos;
 
-    DroppedDatabaseCollector(String databaseId, CommitEnvironment environment, StateLimit stateLimit, Duration retention) {
-this.stateLimit = stateLimit;
+    DroppedDatabaseCollector(
+            String databaseId, CommitEnvironment environment, StateLimit stateLimit, Duration retention) {
+        this.stateLimit = stateLimit;
         this.databaseId = databaseId;
         this.environment = environment;
         this.log = new ManifestLog(environment.store(), databaseId);

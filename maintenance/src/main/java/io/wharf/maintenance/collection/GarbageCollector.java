@@ -1,6 +1,5 @@
 package io.wharf.maintenance.collection;
 
-import io.wharf.common.memory.MemoryPool;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Ticker;
 import com.google.common.primitives.Ints;
@@ -12,6 +11,7 @@ import io.wharf.catalog.NodePins;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.Collection;
@@ -135,7 +135,11 @@ public final class GarbageCollector {
 
     private Collector createCollector(DatabaseRecord database) {
         return database.dropped()
-                ? new DroppedDatabaseCollector(database.id(), commitService.getEnvironment(), commitService.createStateLimit(database.id()), retention)
+                ? new DroppedDatabaseCollector(
+                        database.id(),
+                        commitService.getEnvironment(),
+                        commitService.createStateLimit(database.id()),
+                        retention)
                 : new LiveDatabaseCollector(
                         commitService.getDatabase(database),
                         commitService.getEnvironment(),

@@ -1,11 +1,11 @@
 package io.wharf.maintenance.collection;
 
-import com.google.common.collect.Lists;
-import java.lang.ref.SoftReference;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
+import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,18 +18,20 @@ final class ReferencedObjects {
     private final Set<String> releasedKeys = new HashSet<>();
 
     /** Soft, because it would keep the state of each database that the node maintains and no longer follows. */
-private @Nullable SoftReference<DatabaseState> lastState;
+    private @Nullable SoftReference<DatabaseState> lastState;
 
     /** Adds to {@code candidates} the keys that were released up to {@code newState}, and removes those that it refers to. */
     void updateCandidates(Set<String> candidates, DatabaseState newState) {
         DatabaseState state = lastState == null ? null : lastState.get();
-List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
-        List<String> removedKeys = state == null ? List.copyOf(keys) : Lists.transform(state.listObjectsChangedFrom(newState), ObjectReference::getKey);
-lastState = new SoftReference<>(newState);
+        List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
+        List<String> removedKeys = state == null
+                ? List.copyOf(keys)
+                : Lists.transform(state.listObjectsChangedFrom(newState), ObjectReference::getKey);
+        lastState = new SoftReference<>(newState);
         added.forEach(object -> keys.add(object.getKey()));
         for (String key : removedKeys) {
-if (keys.remove(key, 1) == 1) {
-releasedKeys.add(key);
+            if (keys.remove(key, 1) == 1) {
+                releasedKeys.add(key);
             }
         }
         candidates.addAll(releasedKeys);

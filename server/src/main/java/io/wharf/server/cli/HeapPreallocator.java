@@ -3,8 +3,8 @@ package io.wharf.server.cli;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.CLibrary;
+import io.wharf.common.memory.MemoryPool;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;

@@ -1,7 +1,7 @@
 package io.wharf.server.cli;
 
-import io.wharf.common.memory.MemoryPool;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.wharf.common.memory.MemoryPool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.Optional;
@@ -36,8 +36,7 @@ final class HeapTarget {
     /** The margin above the live size lets garbage collect in the old generation between major collections. */
     private static void updateLimit(MemoryPoolMXBean oldGeneration) {
         long liveBytes = oldGeneration.getCollectionUsage().getUsed();
-        long limitBytes = Math.min(
-                liveBytes + liveBytes / 2 + HEADROOM_BYTES, MemoryPool.HEAP.getHeapBytes());
+        long limitBytes = Math.min(liveBytes + liveBytes / 2 + HEADROOM_BYTES, MemoryPool.HEAP.getHeapBytes());
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
     }

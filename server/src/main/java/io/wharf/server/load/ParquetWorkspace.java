@@ -1,9 +1,9 @@
 package io.wharf.server.load;
 
-import io.wharf.common.memory.MemoryPool;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;

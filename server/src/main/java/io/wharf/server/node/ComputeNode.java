@@ -1,9 +1,5 @@
 package io.wharf.server.node;
 
-import java.util.Locale;
-import io.wharf.common.memory.HeapMonitor;
-import io.wharf.common.memory.MemoryUse;
-import io.wharf.common.memory.MemoryPool;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -24,6 +20,9 @@ import io.wharf.commit.node.RegistrationCheck;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.HeapMonitor;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
@@ -57,6 +56,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +80,7 @@ public record ComputeNode(
         // The registration replaces a running node with this id, so a process that cannot listen must fail before it.
         new ServerSocket(address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
         SSLContext clientTls = createClientTls();
-runtime.addService(new HeapMonitor(MemoryPool.HEAP));
+        runtime.addService(new HeapMonitor(MemoryPool.HEAP));
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         ClusterStore clusterStore = StoreConnection.retryUntilAvailable(() -> {
             RegistrationCheck.checkNoEarlierRelease(connection.getStore(), CommitOptions.DEFAULT);
@@ -263,9 +263,11 @@ runtime.addService(new HeapMonitor(MemoryPool.HEAP));
             TableStorage tableStorage,
             CircuitBreakingStore store) {
         for (MemoryUse use : MemoryUse.values()) {
-Gauge.builder("wharf.memory.bytes", () -> MemoryPool.HEAP.getUsedBytes(use)).tag("use", use.name().toLowerCase(Locale.ROOT)).register(registry);
-}
-Gauge.builder("wharf.sessions", server::getSessionCount).register(registry);
+            Gauge.builder("wharf.memory.bytes", () -> MemoryPool.HEAP.getUsedBytes(use))
+                    .tag("use", use.name().toLowerCase(Locale.ROOT))
+                    .register(registry);
+        }
+        Gauge.builder("wharf.sessions", server::getSessionCount).register(registry);
         Gauge.builder(
                         "wharf.owned.databases",
                         () -> store.isAvailable() ? commits.getOwnedVersions().size() : 0)

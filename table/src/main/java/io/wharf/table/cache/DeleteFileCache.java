@@ -1,10 +1,10 @@
 package io.wharf.table.cache;
 
-import io.wharf.common.memory.RevocableMemory;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.wharf.common.memory.RevocableMemory;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.state.DeleteFile;
 import java.time.Duration;
@@ -23,7 +23,7 @@ public final class DeleteFileCache implements RevocableMemory {
     private record Retention(DeleteFile file) {}
 
     private final Cache<String, DeleteFile> files;
-private volatile long heapCapacityBytes = Long.MAX_VALUE;
+    private volatile long heapCapacityBytes = Long.MAX_VALUE;
     /** The files of the commits that wait for their check, which need not fit the capacity together. */
     private final Map<String, Retention> retentions =
             new MapMaker().weakValues().makeMap();
@@ -42,19 +42,22 @@ private volatile long heapCapacityBytes = Long.MAX_VALUE;
         files.put(key, new DeleteFile(ids));
     }
 
-@Override
-public long getHeapBytes() {
-return BYTES_PER_SLOT * files.asMap().values().stream().mapToLong(file -> file.getIds().getSlotCount()).sum();
-}
+    @Override
+    public long getHeapBytes() {
+        return BYTES_PER_SLOT
+                * files.asMap().values().stream()
+                        .mapToLong(file -> file.getIds().getSlotCount())
+                        .sum();
+    }
 
-/** Guava cannot resize a cache, so each reduction empties it. The files of waiting commits stay. */
-@Override
-public void setHeapCapacity(long capacityBytes) {
-if (capacityBytes < heapCapacityBytes && capacityBytes < getHeapBytes()) {
-files.invalidateAll();
-}
-heapCapacityBytes = capacityBytes;
-}
+    /** Guava cannot resize a cache, so each reduction empties it. The files of waiting commits stay. */
+    @Override
+    public void setHeapCapacity(long capacityBytes) {
+        if (capacityBytes < heapCapacityBytes && capacityBytes < getHeapBytes()) {
+            files.invalidateAll();
+        }
+        heapCapacityBytes = capacityBytes;
+    }
 
     public boolean containsFile(String key) {
         return files.getIfPresent(key) != null || retentions.containsKey(key);

@@ -1,8 +1,8 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.common.memory.MemoryPool;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.local.runtime.FallbackException;

@@ -1,10 +1,10 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.common.memory.MemoryPool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.admission.ReadAdmission;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFileCache;
@@ -59,7 +59,7 @@ public final class ColumnCache implements AutoCloseable {
         this.protectionSeconds = settings.protection().toSeconds();
         this.storage = new ColumnStorage(settings);
         this.evictor = new ColumnEvictor(storage, this::listFiles, protectionSeconds);
-MemoryPool.HEAP.registerCache(MemoryUse.COLUMN_CACHE, settings.heapBytes(), evictor);
+        MemoryPool.HEAP.registerCache(MemoryUse.COLUMN_CACHE, settings.heapBytes(), evictor);
         var _ = sweeper.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::sweepTables), SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }

@@ -89,21 +89,23 @@ final class ColumnEvictor implements RevocableMemory {
     }
 
     @Override
-public long getHeapBytes() {
-return storage.getHeapBytes();
-}
+    public long getHeapBytes() {
+        return storage.getHeapBytes();
+    }
 
-/** Unlike a load, the memory pool also displaces the columns that scans use. */
-@Override
-public synchronized void setHeapCapacity(long capacityBytes) {
-storage.setHeapCapacity(capacityBytes);
-if (storage.isHeapExceeded()) {
-ranking = new Ranking(0, 0, List.of());
-rankCandidates().stream().takeWhile(_ -> storage.isHeapExceeded()).forEach(candidate -> candidate.file.evictColumn(candidate.column));
-}
-}
+    /** Unlike a load, the memory pool also displaces the columns that scans use. */
+    @Override
+    public synchronized void setHeapCapacity(long capacityBytes) {
+        storage.setHeapCapacity(capacityBytes);
+        if (storage.isHeapExceeded()) {
+            ranking = new Ranking(0, 0, List.of());
+            rankCandidates().stream()
+                    .takeWhile(_ -> storage.isHeapExceeded())
+                    .forEach(candidate -> candidate.file.evictColumn(candidate.column));
+        }
+    }
 
-long getSlackBytes() {
+    long getSlackBytes() {
         return storage.getDiskCapacityBytes() / SLACK_DIVISOR;
     }
 

@@ -43,7 +43,7 @@ final class ColumnStorage {
     private static final long MAX_RESERVED_DISK_BYTES = 3L << 30;
 
     private final Path directory;
-    
+
     private final long maxDiskBytes;
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
@@ -51,7 +51,7 @@ final class ColumnStorage {
 
     private volatile long heapCapacityBytes;
 
-/** At most {@link #maxDiskBytes}, and less while the disk is nearly full. */
+    /** At most {@link #maxDiskBytes}, and less while the disk is nearly full. */
     private volatile long diskCapacityBytes;
 
     /** The cached column to which an allocation belongs. */
@@ -105,14 +105,14 @@ final class ColumnStorage {
     }
 
     long getHeapBytes() {
-return heapBytes.get();
-}
+        return heapBytes.get();
+    }
 
-void setHeapCapacity(long capacityBytes) {
-heapCapacityBytes = capacityBytes;
-}
+    void setHeapCapacity(long capacityBytes) {
+        heapCapacityBytes = capacityBytes;
+    }
 
-boolean isHeapExceeded() {
+    boolean isHeapExceeded() {
         return heapBytes.get() > heapCapacityBytes;
     }
 

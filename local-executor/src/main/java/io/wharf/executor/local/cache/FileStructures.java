@@ -1,7 +1,7 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.MemoryLimiter;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.column.ColumnPacker;

@@ -1,10 +1,10 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.common.memory.MemoryPool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -79,7 +79,7 @@ public final class SummaryCache implements AutoCloseable {
                 .<Object, SummaryEntry>weigher((_, entry) -> entry.getWeightBytes())
                 .executor(Runnable::run)
                 .build();
-MemoryPool.HEAP.registerCache(MemoryUse.SUMMARY_CACHE, entries);
+        MemoryPool.HEAP.registerCache(MemoryUse.SUMMARY_CACHE, entries);
     }
 
     /** Starts the sweeps. {@code latestSnapshots} returns the newest snapshot of each database that the node follows. */
