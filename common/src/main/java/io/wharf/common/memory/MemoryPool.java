@@ -46,12 +46,7 @@ public final class MemoryPool {
         this.heapBytes = heapBytes;
         this.capacityBytes = heapBytes / 100 * CAPACITY_PERCENT;
         this.reserveBytes = heapBytes / 100 * RESERVE_PERCENT;
-        this.caches = new CacheRevoker(
-                Arrays.stream(MemoryUse.values())
-                        .filter(use -> use.getKind() == Kind.REVOCABLE)
-                        .mapToLong(this::getLimitBytes)
-                        .sum(),
-                revocationExecutor);
+        this.caches = new CacheRevoker(revocationExecutor);
     }
 
     public long getHeapBytes() {
