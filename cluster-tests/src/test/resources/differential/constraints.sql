@@ -43,8 +43,7 @@ ALTER TABLE tariffs DROP CONSTRAINT known, DROP COLUMN first_day;
 INSERT INTO tariffs (id, currency, last_day) VALUES (50, 'CHF', '2000-01-01');
 ALTER TABLE tariffs RENAME COLUMN currency TO unit;
 UPDATE tariffs SET price = 1000;
-ALTER TABLE tariffs ADD CHECK (id < 100); -- refused
-ALTER TABLE tariffs ADD COLUMN fee int CHECK (fee > 0); -- refused
+ALTER TABLE tariffs ADD CHECK (id < 100) NOT VALID; -- refused
 CREATE TABLE invalid (a int CHECK (a));
 CREATE TABLE invalid (a int CHECK (b > 0));
 CREATE TABLE invalid (a int CHECK (a > (SELECT 1)));
@@ -110,5 +109,3 @@ CREATE TABLE invalid (a text GENERATED ALWAYS AS IDENTITY);
 CREATE TABLE invalid (a serial DEFAULT 1);
 CREATE TABLE invalid (a int GENERATED ALWAYS AS IDENTITY (START WITH 0));
 CREATE TABLE invalid (a int, b int GENERATED ALWAYS AS (a + 1) STORED); -- refused
-ALTER TABLE strict_keys ADD COLUMN other serial; -- refused
-CREATE SEQUENCE numbers; -- refused

@@ -107,6 +107,9 @@ public final class CommitService implements AutoCloseable {
                 .keySet()
                 .retainAll(membership.getTopology().databases().keySet()));
         PeerHandlers.registerHandlers(server, node, failureDetector, leaseTransfers, this::getDatabase, executor);
+        server.registerHandler(
+                PeerMethod.DISCARD_COUNTER_BLOCK.getId(),
+                (_, request) -> CompletableFuture.completedFuture(Generators.discardBlock(request, databases)));
         owners.reconcileOwners();
         environment
                 .tableStorage()

@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Sets;
@@ -7,8 +8,12 @@ import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
+import io.wharf.data.Generator;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -31,12 +36,35 @@ public final class Counters {
     /** The bound is raised by this many blocks at once, so that most reservations need no second write. */
     private static final int BOUND_BLOCK_COUNT = 16;
 
-    record StoredBound(long limit) {}
+    /** The last {@code setval}: a generator has {@code state} just before its counter yields {@code number}. */
+    record Reset(long number, Generator.State state) {}
+
+    record StoredBound(
+            long limit,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Reset reset) implements JsonObjects.Versioned {
+        @Override
+        public int getFormatVersion() {
+            return selectFormatVersion(reset);
+        }
+    }
 
     /** Numbers below {@code limit} are reserved. {@code reservationId} makes a retry of the last update idempotent. */
-    record StoredCounter(long limit, String reservationId) {}
+    record StoredCounter(
+            long limit,
+            String reservationId,
 
-    private static final StoredCounter ABSENT = new StoredCounter(0, "");
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Reset reset) implements JsonObjects.Versioned {
+        @Override
+        public int getFormatVersion() {
+            return selectFormatVersion(reset);
+        }
+    }
+
+    private static final StoredCounter ABSENT = new StoredCounter(0, "", null);
+    private static final StoredBound NO_BOUND = new StoredBound(0, null);
 
     private final JsonObjects objects;
     private final ManifestLog log;
@@ -56,9 +84,56 @@ public final class Counters {
 
     /** Returns a number above all that the counter has yielded on any node. */
     long readLimit(long counterId) {
+        return readReservedRange(counterId).limit();
+    }
+
+    private StoredBound readReservedRange(long counterId) {
         return objects.readValue(log.getCounterPrefix() + counterId, StoredCounter.class)
-                .map(StoredCounter::limit)
+                .map(stored -> new StoredBound(stored.limit(), stored.reset()))
                 .orElseGet(() -> readBound(counterId));
+    }
+
+    /** Like {@link #takeNumber}, but returns the value of {@code generator} for that number. */
+    long takeValue(Generator generator) {
+        Block block = blocks.get(generator.counterId(), Block::new);
+        return block.takeValue(generator, block.lastFailure);
+    }
+
+    Generator.State readState(Generator generator) {
+        StoredBound reserved = readReservedRange(generator.counterId());
+        Reset origin = selectOrigin(generator, reserved.reset());
+        return generator.advanceState(origin.state, reserved.limit() - origin.number);
+    }
+
+    /** Gives {@code state} to the blocks that are reserved from now on. The caller makes each node call {@link #discardBlock}. */
+    void resetState(long counterId, Generator.State state) {
+        String reservationId = UUID.randomUUID().toString();
+        StoredCounter counter =
+                objects.updateValue(log.getCounterPrefix() + counterId, StoredCounter.class, ABSENT, stored -> {
+                    if (stored.reservationId().equals(reservationId)) {
+                        return stored;
+                    }
+                    // It skips one number, so that the numbers of resets are in their order.
+                    long limit = (stored.equals(ABSENT) ? readBound(counterId).limit() : stored.limit()) + 1;
+                    return new StoredCounter(limit, reservationId, new Reset(limit, state));
+                });
+        raiseBound(counterId, new StoredBound(counter.limit(), counter.reset()));
+    }
+
+    void discardBlock(long counterId) {
+        blocks.invalidate(counterId);
+    }
+
+    void discardAllBlocks() {
+        blocks.invalidateAll();
+    }
+
+    private static Reset selectOrigin(Generator generator, @Nullable Reset reset) {
+        return reset != null ? reset : new Reset(0, new Generator.State(generator.restart(), false));
+    }
+
+    private static int selectFormatVersion(@Nullable Reset reset) {
+        return reset == null ? ClusterFormat.INITIAL_VERSION : FormatFeature.SEQUENCES.getFormatVersion();
     }
 
     /** Returns the ids of the counters that have a bound, but whose own object is missing. */
@@ -72,7 +147,7 @@ public final class Counters {
         Set<Long> counterIds = listIds(log.getCounterPrefix());
         if (!counterIds.isEmpty()) {
             Sets.difference(counterIds, listIds(log.getCounterBoundPrefix()))
-                    .forEach(id -> raiseBound(id, readLimit(id)));
+                    .forEach(id -> raiseBound(id, readReservedRange(id)));
         }
     }
 
@@ -82,19 +157,23 @@ public final class Counters {
                 .collect(Collectors.toSet());
     }
 
-    private long readBound(long counterId) {
+    private StoredBound readBound(long counterId) {
         return objects.readValue(log.getCounterBoundPrefix() + counterId, StoredBound.class)
-                .map(StoredBound::limit)
-                .orElse(0L);
+                .orElse(NO_BOUND);
     }
 
     @CanIgnoreReturnValue
-    private long raiseBound(long counterId, long limit) {
+    private long raiseBound(long counterId, StoredBound bound) {
         return objects.updateValue(
                         log.getCounterBoundPrefix() + counterId,
                         StoredBound.class,
-                        new StoredBound(0),
-                        stored -> new StoredBound(Math.max(stored.limit(), limit)))
+                        NO_BOUND,
+                        stored -> new StoredBound(
+                                Math.max(stored.limit(), bound.limit()),
+                                Stream.of(stored, bound)
+                                        .flatMap(each -> Stream.ofNullable(each.reset()))
+                                        .max(Comparator.comparingLong(Reset::number))
+                                        .orElse(null)))
                 .limit();
     }
 
@@ -105,6 +184,7 @@ public final class Counters {
         private long bound;
         private long size;
         private long reservedAtNanos;
+        private @Nullable Reset reset;
         private volatile @Nullable StoreUnavailableException lastFailure;
 
         Block(long counterId) {
@@ -132,25 +212,32 @@ public final class Counters {
             return next++;
         }
 
+        synchronized long takeValue(Generator generator, @Nullable StoreUnavailableException earlierFailure) {
+            long number = takeNumber(earlierFailure);
+            Reset origin = selectOrigin(generator, reset);
+            return generator.computeValue(origin.state, number - origin.number);
+        }
+
         private void reserveNumbers() {
             boolean isBusy = System.nanoTime() - reservedAtNanos < TARGET_BLOCK_DURATION.toNanos();
             long newSize = Math.clamp(isBusy ? size * 2 : size / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
             String reservationId = UUID.randomUUID().toString();
-            long newLimit = objects.updateValue(
-                            log.getCounterPrefix() + counterId, StoredCounter.class, ABSENT, stored -> {
-                                if (stored.reservationId().equals(reservationId)) {
-                                    return stored;
-                                }
-                                if (stored.equals(ABSENT)) {
-                                    return new StoredCounter(
-                                            Math.max(bound, readBound(counterId)) + newSize, reservationId);
-                                }
-                                ensureBound(stored.limit() + newSize, newSize);
-                                return new StoredCounter(stored.limit() + newSize, reservationId);
-                            })
-                    .limit();
-            ensureBound(newLimit, newSize);
-            limit = newLimit;
+            StoredCounter counter =
+                    objects.updateValue(log.getCounterPrefix() + counterId, StoredCounter.class, ABSENT, stored -> {
+                        if (stored.reservationId().equals(reservationId)) {
+                            return stored;
+                        }
+                        if (stored.equals(ABSENT)) {
+                            StoredBound storedBound = readBound(counterId);
+                            return new StoredCounter(
+                                    Math.max(bound, storedBound.limit()) + newSize, reservationId, storedBound.reset());
+                        }
+                        ensureBound(stored.limit() + newSize, newSize);
+                        return new StoredCounter(stored.limit() + newSize, reservationId, stored.reset());
+                    });
+            ensureBound(counter.limit(), newSize);
+            limit = counter.limit();
+            reset = counter.reset();
             next = limit - newSize;
             size = newSize;
             reservedAtNanos = System.nanoTime();
@@ -158,7 +245,7 @@ public final class Counters {
 
         private void ensureBound(long newLimit, long blockSize) {
             if (bound < newLimit) {
-                bound = raiseBound(counterId, newLimit + BOUND_BLOCK_COUNT * blockSize);
+                bound = raiseBound(counterId, new StoredBound(newLimit + BOUND_BLOCK_COUNT * blockSize, reset));
             }
         }
     }

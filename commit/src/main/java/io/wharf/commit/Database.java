@@ -25,6 +25,7 @@ public final class Database {
     private final NodeServices node;
     private final String databasePrefix;
     private final Counters counters;
+    private final Generators generators;
     private final OwnerClient ownerClient;
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
@@ -38,6 +39,7 @@ public final class Database {
         ManifestLog log = new ManifestLog(node.environment().store(), record.id());
         this.databasePrefix = log.getDatabasePrefix();
         this.counters = new Counters(log);
+        this.generators = new Generators(record.id(), counters, node);
         this.ownerClient = new OwnerClient(record, node);
         this.resolver = new OutcomeResolver(ownerClient, node);
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
@@ -46,6 +48,10 @@ public final class Database {
 
     public DatabaseHistory getHistory() {
         return history;
+    }
+
+    public Generators getGenerators() {
+        return generators;
     }
 
     public String getId() {

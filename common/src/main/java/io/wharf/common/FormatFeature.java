@@ -4,6 +4,7 @@ package io.wharf.common;
 public enum FormatFeature {
     STORED_INDEXES(2, "a stored index"),
     LOCKS(2, "a lock or an exported snapshot"),
+    SEQUENCES(2, "a change of a sequence"),
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),

@@ -1,5 +1,7 @@
 package io.wharf.data;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The generator of a serial or identity column, whose values are {@code restart + increment * n} for distinct {@code n}.
  *
@@ -7,6 +9,7 @@ package io.wharf.data;
  * @param start the value of {@code restart} at first, and after a restart without a value
  * @param sourceTableId in a copy that shares the counter, the table that it came from. It is 0 in an original, and in some copies of 9d61dbd5 and earlier
  * @param trusted whether a superuser or the source's owner made the copy, so that it needs no privilege on the source
+ * @param sequenceName the name of its implicit sequence; null if that derives from the names of the table and the column
  */
 public record Identity(
         int columnId,
@@ -16,7 +19,8 @@ public record Identity(
         long restart,
         long increment,
         long sourceTableId,
-        boolean trusted) {
+        boolean trusted,
+        @Nullable String sequenceName) {
     public enum Kind {
         SERIAL,
         BY_DEFAULT,
@@ -24,11 +28,32 @@ public record Identity(
     }
 
     public Identity withSource(long newSourceTableId, boolean newTrusted) {
-        return new Identity(columnId, kind, counterId, start, restart, increment, newSourceTableId, newTrusted);
+        return new Identity(
+                columnId, kind, counterId, start, restart, increment, newSourceTableId, newTrusted, sequenceName);
     }
 
     public Identity withCounter(long newCounterId, long newRestart) {
-        return new Identity(columnId, kind, newCounterId, start, newRestart, increment, sourceTableId, trusted);
+        return new Identity(
+                columnId, kind, newCounterId, start, newRestart, increment, sourceTableId, trusted, sequenceName);
+    }
+
+    public Identity withKind(Kind newKind) {
+        return new Identity(
+                columnId, newKind, counterId, start, restart, increment, sourceTableId, trusted, sequenceName);
+    }
+
+    public Identity withSequenceName(@Nullable String newName) {
+        return new Identity(columnId, kind, counterId, start, restart, increment, sourceTableId, trusted, newName);
+    }
+
+    public Generator createGenerator(ColumnDefinition column) {
+        return new Generator(
+                counterId,
+                restart,
+                increment,
+                1,
+                Generator.getMaxValue(column.type()),
+                "the generator of column \"" + column.name() + "\"");
     }
 
     /** Returns the name under which plans call the generator. */

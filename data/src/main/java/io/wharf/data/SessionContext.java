@@ -44,9 +44,33 @@ public interface SessionContext {
         throw WharfException.createUnsupported("wharf_transaction_status outside a session");
     }
 
-    /** Returns a number, from 0, that the database's counter {@code counterId} yields to no other call. */
-    default long takeCounterNumber(long counterId) {
-        throw WharfException.createUnsupported("generating an identity value outside a session");
+    /** Returns a value that {@code generator} yields to no other call. */
+    default long takeNextValue(Generator generator) {
+        throw WharfException.createUnsupported("generating a value of a sequence outside a session");
+    }
+
+    /** Returns the generator of the sequence with the name, OID or stored reference {@code reference}, if the user may use it. */
+    default Generator resolveSequence(String reference, SequenceUse use) {
+        throw WharfException.createUnsupported("a sequence outside a session");
+    }
+
+    /** Returns the state after all values that any node has reserved. */
+    default Generator.State readGeneratorState(Generator generator) {
+        throw WharfException.createUnsupported("a sequence outside a session");
+    }
+
+    default void setGeneratorState(Generator generator, Generator.State state) {
+        throw WharfException.createUnsupported("setval outside a session");
+    }
+
+    /** Returns the session's last value of {@code generator}, or of any generator if it is null. Throws 55000 if there is none. */
+    default long getCurrentValue(@Nullable Generator generator) {
+        throw WharfException.createUnsupported("currval outside a session");
+    }
+
+    /** Returns the query of a view, as it must be written under the session's search path, or null if no view has {@code oid}. */
+    default @Nullable String findViewText(long oid) {
+        throw WharfException.createUnsupported("pg_get_viewdef outside a session");
     }
 
     /** Takes an advisory lock for the session or for its transaction. Returns false if that needs a wait and {@code waits} is false. */

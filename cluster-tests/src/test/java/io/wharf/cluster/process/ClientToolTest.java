@@ -47,7 +47,7 @@ class ClientToolTest {
     }
 
     @Test
-    void flywayAppliesEachMigrationOnceFromTwoNodes(@TempDir Path directory) throws Exception {
+    void flywayAppliesEachMigrationOnceFromTwoNodesAndCleans(@TempDir Path directory) throws Exception {
         cluster.runClient(NODE, "", "createdb", "--owner=admin", "migrated").getCheckedOutput();
         Files.writeString(
                 directory.resolve("V1__create.sql"), "CREATE TABLE parcels (id serial PRIMARY KEY, weight int);");
@@ -68,6 +68,8 @@ class ClientToolTest {
                     .isOne();
         }
 
+        flyway.clean();
+        assertThat(flyway.info().pending()).hasSize(3);
         cluster.runClient(NODE, "", "dropdb", "migrated").getCheckedOutput();
     }
 

@@ -26,7 +26,9 @@ public enum PeerMethod {
     /** Asks a node for its recent statement latency and its running statements. */
     REPORT_ACTIVITY(30, TrafficClass.CONTROL),
     /** Asks a node to cancel the statement of one of its sessions, or to end the session. */
-    CANCEL_SESSION(31, TrafficClass.CONTROL);
+    CANCEL_SESSION(31, TrafficClass.CONTROL),
+    /** Asks a node to discard the numbers that it has reserved. The payload is {@code <counter id>@<database id>}. */
+    DISCARD_COUNTER_BLOCK(40, TrafficClass.CONTROL);
 
     /** Each class has its own connection to a peer, so that a backlog of one does not delay the others. */
     enum TrafficClass {

@@ -9,19 +9,23 @@ import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PrivilegeChange;
+import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,13 +59,22 @@ final class AccessEditPlanner {
             case AccessEdit.ChangeRelationPrivileges edit ->
                 changeRelationPrivileges(
                         edit.change(),
-                        edit.relationNames().stream().map(this::resolveRelation).toList());
+                        edit.relationNames().stream()
+                                .map(name -> resolveRelation(
+                                        name,
+                                        edit.forSequences()
+                                                ? SchemaSyntax.ObjectKind.SEQUENCE
+                                                : SchemaSyntax.ObjectKind.TABLE))
+                                .toList());
             case AccessEdit.ChangeAllRelationPrivileges edit -> {
                 edit.schemaNames().forEach(this::requireSchema);
                 edit.schemaNames().forEach(name -> checker.requireSchemaPrivilege(user, name, Privilege.USAGE));
                 changeRelationPrivileges(
                         edit.change(),
-                        catalog.getRelations().stream()
+                        (edit.forSequences()
+                                        ? RelationIndex.of(catalog).getSequences().stream()
+                                        : catalog.getRelations().stream()
+                                                .filter(relation -> !(relation instanceof SequenceDefinition)))
                                 .filter(relation -> edit.schemaNames().contains(relation.schemaName()))
                                 .toList());
             }
@@ -102,9 +115,13 @@ final class AccessEditPlanner {
         }
     }
 
-    private void changeRelationPrivileges(PrivilegeChange change, List<RelationDefinition> relations) {
-        ResolvedGrant grant = ResolvedGrant.resolveChange(change, Securable.Kind.TABLE, user);
+    private void changeRelationPrivileges(PrivilegeChange change, List<? extends RelationDefinition> relations) {
+        change.granteeNames().stream()
+                .filter(name -> !name.equals(AccessList.PUBLIC))
+                .forEach(user::resolveRole);
         for (RelationDefinition relation : relations) {
+            ResolvedGrant grant = ResolvedGrant.resolveChange(
+                    change, Securable.Kind.selectForRelations(relation instanceof SequenceDefinition), user);
             Set<Integer> droppedColumnIds = checker.getCurrentDefinition(relation) instanceof TableDefinition table
                     ? table.listDroppedColumnIds()
                     : Set.of();
@@ -113,13 +130,14 @@ final class AccessEditPlanner {
     }
 
     private void changeDefaultPrivileges(AccessEdit.ChangeDefaultPrivileges edit) {
-        ResolvedGrant grant = ResolvedGrant.resolveChange(edit.change(), Securable.Kind.TABLE, user);
+        ResolvedGrant grant = ResolvedGrant.resolveChange(
+                edit.change(), Securable.Kind.selectForRelations(edit.forSequences()), user);
         edit.schemaNames().forEach(this::requireSchema);
         for (String roleId : user.resolveOwnRoleIds(edit.roleNames())) {
             List<AccessKey.DefaultPrivileges> keys = edit.schemaNames().isEmpty()
-                    ? List.of(new AccessKey.DefaultPrivileges(roleId, null))
+                    ? List.of(new AccessKey.DefaultPrivileges(roleId, null, edit.forSequences()))
                     : edit.schemaNames().stream()
-                            .map(name -> new AccessKey.DefaultPrivileges(roleId, name))
+                            .map(name -> new AccessKey.DefaultPrivileges(roleId, name, edit.forSequences()))
                             .toList();
             for (AccessKey key : keys) {
                 AccessList list = catalog.getAccessLists().getOrDefault(key, new AccessList(roleId, Map.of()));
@@ -134,11 +152,22 @@ final class AccessEditPlanner {
                     .formatted(edit.relationName().getLast()));
             return;
         }
-        RelationDefinition relation = resolveRelation(edit.relationName());
-        if (edit.requiresView() && !(relation instanceof ViewDefinition)) {
-            throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(relation.name()));
+        RelationDefinition relation = resolveRelation(edit.relationName(), edit.kind());
+        Role owner = user.resolveOwnRole(edit.ownerName());
+        if (relation instanceof SequenceDefinition sequence && sequence.owningColumn() != null) {
+            checker.requireOwnership(sequence);
+            if (!isOwnedBy(database.getRelation(catalog, sequence), Collections.singleton(owner.id()))) {
+                throw new WharfException(
+                                SqlState.FEATURE_NOT_SUPPORTED,
+                                "cannot change owner of sequence \"%s\"".formatted(sequence.name()))
+                        .withHint("Change the owner of its table.");
+            }
+            return;
         }
-        transferRelation(relation, user.resolveOwnRole(edit.ownerName()));
+        transferRelation(relation, owner);
+        catalog.getRelations().stream()
+                .filter(other -> other instanceof SequenceDefinition sequence && sequence.isOwnedByTable(relation.id()))
+                .forEach(sequence -> transferRelation(sequence, owner));
     }
 
     private void transferRelation(RelationDefinition relation, Role owner) {
@@ -224,9 +253,9 @@ final class AccessEditPlanner {
 
     private void updateRelation(RelationDefinition relation, UnaryOperator<AccessList> update) {
         checker.requireOwnership(relation);
-        updatedLists.put(
-                new AccessKey.Relation(relation.id()),
-                update.apply(database.getRelation(catalog, relation).getOwnList(user.getPolicy())));
+        AccessKey key = AccessKey.createForRelation(relation);
+        AccessList list = update.apply(database.getRelation(catalog, relation).getOwnList(user.getPolicy()));
+        updatedLists.put(key, key instanceof AccessKey.ColumnSequence ? list.withOwner(null) : list);
         if (session.isTemporary(relation.schemaName())) {
             // A temporary view has no stored owner, so another role would read through it as a superuser.
             user.requireSuperuser("change the owner or grants of a temporary relation");
@@ -250,11 +279,17 @@ final class AccessEditPlanner {
         }
     }
 
-    private RelationDefinition resolveRelation(List<String> nameParts) {
+    private RelationDefinition resolveRelation(List<String> nameParts, SchemaSyntax.ObjectKind kind) {
         RelationDefinition relation = findRelation(nameParts)
                 .orElseThrow(() ->
                         GrantEditor.createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
         checker.requireSchemaUsage(relation);
+        if ((kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
+                || (kind == SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "\"%s\" is not a %s".formatted(relation.name(), kind.name().toLowerCase(Locale.ROOT)));
+        }
         return relation;
     }
 
@@ -266,6 +301,8 @@ final class AccessEditPlanner {
                 nameParts.size() == 1 ? environment.searchPath() : List.of(nameParts.get(nameParts.size() - 2));
         return schemaNames.stream()
                 .flatMap(schemaName -> catalog.findRelation(schemaName, nameParts.getLast()).stream())
-                .findFirst();
+                .findFirst()
+                .filter(relation -> !(relation instanceof SequenceDefinition))
+                .or(() -> RelationIndex.of(catalog).findByName(schemaNames, nameParts.getLast()));
     }
 }

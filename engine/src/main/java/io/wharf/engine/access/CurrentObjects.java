@@ -18,7 +18,11 @@ public record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaC
     }
 
     public Securable getRelation(RelationDefinition relation) {
-        return database.getRelation(selectCatalog(new AccessKey.Relation(relation.id())), getDefinition(relation));
+        AccessKey key = AccessKey.createForRelation(relation);
+        // An implicit sequence has the owner of its table.
+        boolean mayHaveNewOwner = key instanceof AccessKey.ColumnSequence sequence
+                && !selectCatalog(new AccessKey.Relation(sequence.tableId())).equals(snapshot);
+        return database.getRelation(mayHaveNewOwner ? latest : selectCatalog(key), getDefinition(relation));
     }
 
     /** Returns {@code relation} itself if it has been dropped. */

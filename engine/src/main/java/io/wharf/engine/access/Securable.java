@@ -8,10 +8,12 @@ import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public record Securable(
         @Nullable RelationDefinition relation) {
     public enum Kind {
         TABLE(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE),
+        SEQUENCE(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE),
         SCHEMA(Privilege.USAGE, Privilege.CREATE),
         DATABASE(Privilege.CONNECT, Privilege.CREATE, Privilege.TEMPORARY),
         COMPUTE_GROUP(Privilege.USAGE);
@@ -41,6 +44,10 @@ public record Securable(
 
         Kind(Privilege first, Privilege... others) {
             privileges = Sets.immutableEnumSet(first, others);
+        }
+
+        public static Kind selectForRelations(boolean areSequences) {
+            return areSequences ? SEQUENCE : TABLE;
         }
 
         public Set<Privilege> getPrivileges() {
@@ -71,14 +78,23 @@ public record Securable(
                 null);
     }
 
-    /** Returns a table or view of this database. */
+    /** Returns a relation of this database. */
     public Securable getRelation(SchemaCatalog catalog, RelationDefinition relation) {
+        AccessKey accessKey = AccessKey.createForRelation(relation);
+        AccessList list = catalog.getAccessLists().get(accessKey);
+        if (accessKey instanceof AccessKey.ColumnSequence sequence) {
+            AccessList empty = new AccessList(null, Map.of());
+            list = Objects.requireNonNullElse(list, empty)
+                    .withOwner(catalog.getAccessLists()
+                            .getOrDefault(new AccessKey.Relation(sequence.tableId()), empty)
+                            .owner());
+        }
         return new Securable(
-                Kind.TABLE,
+                Kind.selectForRelations(relation instanceof SequenceDefinition),
                 relation.name(),
                 key + "/relation/" + relation.id(),
                 null,
-                catalog.getAccessLists().get(new AccessKey.Relation(relation.id())),
+                list,
                 catalog.findRelation(relation.id()).isPresent() ? relation : null);
     }
 
@@ -121,7 +137,7 @@ public record Securable(
     /** Returns the grants of a new object, as in PostgreSQL. Every role may use a compute group. */
     public Map<String, Set<Privilege>> getDefaultPrivileges() {
         Set<Privilege> publicPrivileges = switch (kind) {
-            case TABLE -> Set.of();
+            case TABLE, SEQUENCE -> Set.of();
             case SCHEMA -> databaseKey == null ? Set.of() : Set.of(Privilege.USAGE);
             case DATABASE -> Set.of(Privilege.CONNECT, Privilege.TEMPORARY);
             case COMPUTE_GROUP -> Set.of(Privilege.USAGE);

@@ -1,18 +1,18 @@
 package io.wharf.engine.access;
 
-import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.AccessKey;
-import io.wharf.data.AccessList;
 import io.wharf.data.LockMode;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
+import io.wharf.data.SequenceUse;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.CommandQueries;
@@ -28,11 +28,9 @@ import io.wharf.table.write.Workspace;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the statements of one session against the current privileges, and records who owns what they create. */
@@ -176,6 +174,33 @@ public final class SessionAccess {
         }
     }
 
+    /** Throws 42501 unless the user has a privilege for {@code use}. {@code isNamed} tells that the statement gave the sequence's name. */
+    public void checkSequenceUse(
+            SequenceDefinition sequence,
+            SequenceUse use,
+            boolean isNamed,
+            SchemaCatalog catalog,
+            Transaction transaction) {
+        Consumer<StatementChecker> check = checker -> {
+            if (isNamed) {
+                checker.requireSchemaUsage(sequence);
+            }
+            checker.requireAnyPrivilege(sequence, use.getPrivileges());
+        };
+        try {
+            check.accept(new StatementChecker(getPrincipal(), this, readCurrentObjects(catalog, transaction, false)));
+        } catch (WharfException _) {
+            check.accept(
+                    new StatementChecker(getCurrentPrincipal(), this, readCurrentObjects(catalog, transaction, true)));
+        }
+        if (use == SequenceUse.SET && SharedGenerators.isShared(sequence, catalog)) {
+            throw WharfException.createUnsupported(
+                            "setval on sequence \"%s\", whose values a copy or the source of its table shares,"
+                                    .formatted(sequence.name()))
+                    .withHint("ALTER SEQUENCE ... RESTART WITH gives it values of its own.");
+        }
+    }
+
     /** Throws 42501 unless the user may lock {@code relations} in {@code mode}. */
     public void checkLocks(
             Collection<RelationDefinition> relations, LockMode mode, SchemaCatalog catalog, Transaction transaction) {
@@ -225,25 +250,29 @@ public final class SessionAccess {
 
     /** Returns the DDL of {@code command} with its changes to access lists, or null if it has none. */
     public Command.@Nullable ChangeSchema planSchemaChange(
-            Command command, BindEnvironment environment, Transaction transaction) {
+            Command command, BindEnvironment environment, Transaction transaction, ClusterFormat format) {
         if (command instanceof AccessEdit edit) {
             Principal user = getCurrentPrincipal();
             StatementChecker checker =
                     new StatementChecker(user, this, readCurrentObjects(environment.catalog(), transaction, true));
-            return new AccessEditPlanner(user, this, environment, checker).planEdit(edit);
+            return SequenceChanges.completeChanges(
+                    new AccessEditPlanner(user, this, environment, checker).planEdit(edit),
+                    environment.catalog(),
+                    format);
         }
         Command.ChangeSchema ddl = CommandQueries.findSchemaChange(command);
         return ddl == null
                 ? null
                 : new Command.ChangeSchema(
                         ddl.commandTag(),
-                        ddl.changes().stream()
+                        SequenceChanges.completeChanges(ddl, environment.catalog(), format).changes().stream()
                                 .map(change -> separateGenerators(
                                         change,
                                         command instanceof Command.CloneTable,
                                         environment.catalog(),
                                         transaction))
-                                .flatMap(change -> addOwnership(change, ddl.commandTag(), environment.catalog()))
+                                .flatMap(change -> new InitialAccessLists(this, principal, environment.catalog())
+                                        .addOwnership(change, ddl.commandTag()))
                                 .toList(),
                         ddl.notices());
     }
@@ -346,58 +375,5 @@ public final class SessionAccess {
     SharedGenerators getGenerators(Principal user, CurrentObjects objects) {
         return new SharedGenerators(
                 objects.snapshot(), new StatementChecker(user, this, objects), snapshots.getDatabase());
-    }
-
-    /** Gives a new object its access list. A temporary object has none, and belongs to the session. */
-    private Stream<SchemaChange> addOwnership(SchemaChange change, String commandTag, SchemaCatalog catalog) {
-        return switch (change) {
-            case SchemaChange.CreateSchema(String name)
-            when !isTemporary(name) ->
-                Stream.of(
-                        change,
-                        new SchemaChange.ReplaceAccessList(
-                                new AccessKey.Schema(name), null, new AccessList(roleId, Map.of())));
-            case SchemaChange.CreateRelation(RelationDefinition relation)
-            when !isTemporary(relation.schemaName()) ->
-                Stream.of(
-                        requireSameOwner(relation.schemaName(), catalog),
-                        change,
-                        new SchemaChange.ReplaceAccessList(
-                                new AccessKey.Relation(relation.id()),
-                                null,
-                                commandTag.equals(Command.CloneTable.RESTORE_TAG)
-                                        ? new AccessList(roleId, Map.of())
-                                        : createInitialList(relation.schemaName(), catalog)));
-            case SchemaChange.AlterRelation(RelationDefinition relation)
-            when !relation.schemaName()
-                    .equals(StatementChecker.getRelation(catalog, relation.id()).schemaName()) ->
-                Stream.of(requireSameOwner(relation.schemaName(), catalog), change);
-            case SchemaChange.DropSchema(String name) -> Stream.of(requireSameOwner(name, catalog), change);
-            default -> Stream.of(change);
-        };
-    }
-
-    /** Changes refer to a schema by name, so they must not apply to a schema that another role has created under that name since. */
-    private SchemaChange requireSameOwner(String schemaName, SchemaCatalog catalog) {
-        return new SchemaChange.RequireOwner(
-                new AccessKey.Schema(schemaName),
-                database.getSchema(catalog, schemaName)
-                        .getOwnList(principal.getPolicy())
-                        .owner());
-    }
-
-    private AccessList createInitialList(String schemaName, SchemaCatalog catalog) {
-        Map<String, Set<Privilege>> grants = new TreeMap<>();
-        for (AccessKey key : List.of(
-                new AccessKey.DefaultPrivileges(roleId, null), new AccessKey.DefaultPrivileges(roleId, schemaName))) {
-            AccessList defaults = catalog.getAccessLists().get(key);
-            if (defaults != null) {
-                defaults.privilegesByGrantee()
-                        .forEach((grantee, privileges) -> grants.merge(grantee, privileges, Sets::union));
-            }
-        }
-        AccessList globalDefaults = catalog.getAccessLists().get(new AccessKey.DefaultPrivileges(roleId, null));
-        return new AccessList(
-                roleId, grants, Map.of(), globalDefaults == null ? Set.of() : globalDefaults.revokedOwnerPrivileges());
     }
 }

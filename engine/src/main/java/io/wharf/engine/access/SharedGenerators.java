@@ -8,9 +8,13 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import io.wharf.commit.Database;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Generator;
 import io.wharf.data.Identity;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.command.Write;
@@ -142,6 +146,13 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                         .noneMatch(other -> checker.canInsert(other) || checker.canOwnerInsert(use.table, other));
     }
 
+    /** Returns whether a permanent table other than the owner of {@code sequence} takes values from its counter. */
+    static boolean isShared(SequenceDefinition sequence, SchemaCatalog catalog) {
+        return USES_BY_CATALOG.getUnchecked(catalog).get(sequence.options().counterId()).stream()
+                .anyMatch(use -> !sequence.isOwnedByTable(use.table.id())
+                        && !SystemCatalog.isTemporarySchema(use.table.schemaName()));
+    }
+
     private List<Use> listSourceUses(long counterId) {
         return listUses(counterId).stream().filter(this::isSource).toList();
     }
@@ -171,9 +182,11 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                         .hash()
                         .asLong()
                 >>> 1;
-        long reservedRange =
-                LongMath.saturatedMultiply(identity.increment(), database.readCounterLimit(identity.counterId()));
-        return identity.withCounter(counterId, LongMath.saturatedAdd(identity.restart(), reservedRange))
+        Generator.State state = database.getGenerators()
+                .readState(identity.createGenerator(new ColumnDefinition(0, "", SqlType.BIGINT, true)));
+        return identity.withCounter(
+                        counterId,
+                        LongMath.saturatedAdd(state.lastValue(), state.isCalled() ? identity.increment() : 0))
                 .withSource(0, false);
     }
 }

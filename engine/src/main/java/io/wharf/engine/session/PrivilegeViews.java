@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
@@ -11,11 +12,14 @@ import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
+import io.wharf.sql.function.PrivilegeFunctions;
 import io.wharf.sql.system.ClusterInformation.Ownership;
 import io.wharf.sql.system.ObjectIdentifiers;
+import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,7 +50,9 @@ final class PrivilegeViews {
     Ownership describeOwnership(Securable object) {
         String ownerName = getOwner(object);
         AccessList list = object.getAccessList(policy);
-        if (list.privilegesByGrantee().equals(object.getDefaultPrivileges())
+        // The initial grant on the schema public is not part of acldefault.
+        if (object.databaseKey() == null
+                && list.privilegesByGrantee().equals(object.getDefaultPrivileges())
                 && list.revokedOwnerPrivileges().isEmpty()) {
             return new Ownership(ownerName, List.of());
         }
@@ -61,11 +67,20 @@ final class PrivilegeViews {
                 String ownerName = Objects.requireNonNull(roleNamesById.get(defaults.roleId()));
                 String schemaName = defaults.schemaName();
                 Map<String, Set<Privilege>> grants = listGrants(
-                        list, schemaName == null ? Map.of(ownerName, Securable.Kind.TABLE.getPrivileges()) : Map.of());
+                        list,
+                        schemaName == null
+                                ? Map.of(
+                                        ownerName,
+                                        Securable.Kind.selectForRelations(defaults.forSequences())
+                                                .getPrivileges())
+                                : Map.of());
                 long schemaOid = schemaName == null ? 0 : ObjectIdentifiers.getSchemaOid(schemaName);
                 rows.add(Map.of(
                         "oid",
-                        ObjectIdentifiers.hashName(defaults.roleId() + "/" + schemaOid),
+                        ObjectIdentifiers.hashName(
+                                defaults.roleId() + (defaults.forSequences() ? "/S" : "/") + schemaOid),
+                        "defaclobjtype",
+                        defaults.forSequences() ? "S" : "r",
                         "defaclrole",
                         ObjectIdentifiers.hashName(ownerName),
                         "defaclnamespace",
@@ -81,9 +96,11 @@ final class PrivilegeViews {
         return grants.entrySet().stream()
                 .map(grant -> "%s=%s/%s"
                         .formatted(
-                                grant.getKey().equals(AccessList.PUBLIC) ? "" : grant.getKey(),
+                                grant.getKey().equals(AccessList.PUBLIC)
+                                        ? ""
+                                        : PrivilegeFunctions.quoteGrantee(grant.getKey()),
                                 formatLetters(grant.getValue()),
-                                ownerName))
+                                PrivilegeFunctions.quoteGrantee(ownerName)))
                 .toList();
     }
 
@@ -116,7 +133,9 @@ final class PrivilegeViews {
             addRows(rows, objects.getSchema(name), Map.of("object_oid", ObjectIdentifiers.getSchemaOid(name)));
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
-        for (RelationDefinition relation : catalog.getRelations()) {
+        for (RelationDefinition relation : Iterables.concat(
+                catalog.getRelations(),
+                Iterables.filter(RelationIndex.of(catalog).getSequences(), SequenceDefinition::implicit))) {
             addRows(
                     rows,
                     objects.getRelation(relation),

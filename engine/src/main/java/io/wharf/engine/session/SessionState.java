@@ -57,6 +57,7 @@ final class SessionState implements TransactionManager.Listener {
 
     final SessionLocks locks;
     final Cursors cursors;
+    final CurrentValues currentValues = new CurrentValues();
     final CommitDrops commitDrops = new CommitDrops(this);
     /** The changes of database settings, which the transaction applies at its commit. */
     private final List<DatabaseSetting> databaseChanges = new ArrayList<>(0);

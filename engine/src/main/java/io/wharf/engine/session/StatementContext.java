@@ -1,33 +1,46 @@
 package io.wharf.engine.session;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
 import io.wharf.commit.Database;
 import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Generator;
 import io.wharf.data.LockRequest;
 import io.wharf.data.Privilege;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
+import io.wharf.data.SequenceUse;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.RedactedErrors;
 import io.wharf.engine.access.Securable;
+import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.ListedValues;
+import io.wharf.sql.binder.SequenceBinder;
+import io.wharf.sql.binder.ViewTexts;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemRows;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -44,6 +57,10 @@ final class StatementContext implements SessionContext {
     /** Later statements change these relations, so each run of a statement gets the rows of the first. */
     private static final Set<String> SESSION_RELATION_NAMES = Set.of("pg_catalog.pg_settings", "pg_catalog.pg_cursors");
 
+    private record SequenceCall(String reference, SequenceUse use, SchemaCatalog catalog) {}
+
+    private final Map<SequenceCall, Generator> generatorsByCall = new HashMap<>(0);
+    private final SessionAccess access;
     private final Map<String, RowBatch> sessionRelations = new ConcurrentHashMap<>();
     private final SessionState session;
     private final Transaction transaction;
@@ -64,6 +81,7 @@ final class StatementContext implements SessionContext {
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
         this.cancellation = cancellation;
         this.session = session;
+        this.access = session.getAccess();
         this.parameters = parameters;
         this.settingValues = session.settings.getValues();
         this.boundSearchPath = settingValues.getSearchPath();
@@ -208,12 +226,92 @@ final class StatementContext implements SessionContext {
     }
 
     @Override
-    public long takeCounterNumber(long counterId) {
+    public long takeNextValue(Generator generator) {
         try {
-            return session.database.getDatabase().takeCounterNumber(counterId);
+            long value = session.database.getDatabase().getGenerators().takeValue(generator);
+            session.currentValues.recordNextValue(generator, value);
+            return value;
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
         }
+    }
+
+    @Override
+    public synchronized Generator resolveSequence(String reference, SequenceUse use) {
+        return generatorsByCall.computeIfAbsent(
+                new SequenceCall(reference, use, Objects.requireNonNull(lastCatalog)), this::authorizeCall);
+    }
+
+    private Generator authorizeCall(SequenceCall call) {
+        // A counter that another node has just replaced by RESTART must not receive a setval.
+        SchemaCatalog catalog = call.use == SequenceUse.SET && !transaction.hasChanges()
+                ? session.database.getCatalog(true)
+                : call.catalog;
+        SequenceDefinition sequence;
+        try {
+            sequence = SequenceBinder.resolveReference(call.reference, createEnvironment(catalog));
+        } catch (WharfException e) {
+            if (transaction.hasChanges()) {
+                throw e;
+            }
+            catalog = session.database.getCatalog(true);
+            sequence = SequenceBinder.resolveReference(call.reference, createEnvironment(catalog));
+        }
+        boolean isNamed = call.use == SequenceUse.SCAN
+                || (SequenceReferences.findId(call.reference) == null && Longs.tryParse(call.reference) == null);
+        access.checkSequenceUse(sequence, call.use, isNamed, catalog, transaction);
+        if ((call.use == SequenceUse.ADVANCE || call.use == SequenceUse.SET)
+                && !settingsFrozen
+                && !session.isOwnTemporarySchema(sequence.schemaName())) {
+            session.transactions.requireWritable(call.use == SequenceUse.SET ? "setval()" : "nextval()");
+        }
+        return sequence.createGenerator();
+    }
+
+    private BindEnvironment createEnvironment(SchemaCatalog catalog) {
+        return new BindEnvironment(
+                session.getVisibleCatalog(catalog), getDatabaseName(), boundSearchPath, getTimeZone());
+    }
+
+    @Override
+    public Generator.State readGeneratorState(Generator generator) {
+        try {
+            return session.database.getDatabase().getGenerators().readState(generator);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
+    }
+
+    @Override
+    public synchronized void setGeneratorState(Generator generator, Generator.State state) {
+        session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
+        try {
+            session.database.getDatabase().getGenerators().setState(generator, state);
+        } catch (StoreUnavailableException e) {
+            throw new WharfException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the outcome of setval is unknown: " + e.getMessage(),
+                            e)
+                    .withHint("Call setval again.");
+        }
+        if (state.isCalled()) {
+            session.currentValues.recordSetValue(generator, state.lastValue());
+        }
+    }
+
+    @Override
+    public synchronized long getCurrentValue(@Nullable Generator generator) {
+        // Another run of an earlier insert could generate other values than the one that is returned.
+        transaction.disableCatchUp("called currval or lastval");
+        return session.currentValues.getValue(generator);
+    }
+
+    @Override
+    public @Nullable String findViewText(long oid) {
+        BindEnvironment environment = createEnvironment(Objects.requireNonNull(lastCatalog));
+        return RelationIndex.of(environment.catalog()).findByOid(oid).orElse(null) instanceof ViewDefinition view
+                ? ViewTexts.formatQuery(view, environment)
+                : null;
     }
 
     @Override

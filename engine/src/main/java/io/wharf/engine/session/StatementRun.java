@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.vector.RowBatch;
@@ -24,6 +25,7 @@ import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.state.DatabaseState;
 import java.time.ZoneId;
 import java.util.List;
@@ -194,7 +196,14 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 catalog,
                 getSettingValues(),
                 pathFilter,
-                environment -> Optional.ofNullable(access.planSchemaChange(command, environment, transaction)));
+                environment -> Optional.ofNullable(access.planSchemaChange(
+                        command,
+                        environment,
+                        transaction,
+                        session.services.commitService().getEnvironment().getClusterFormat())));
+        if (change.isPresent() && change.get().changes().stream().anyMatch(SequenceEncoding::usesSequences)) {
+            session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
+        }
         if (command instanceof AccessEdit) {
             lastEditUser = access.getPrincipal();
         }

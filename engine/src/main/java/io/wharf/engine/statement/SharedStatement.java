@@ -144,6 +144,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
             case SchemaSyntax.CreateTable create -> create.relation();
             case SchemaSyntax.CreateTableAs create -> create.relation();
             case SchemaSyntax.CloneTable clone -> clone.relation();
+            case SchemaSyntax.CreateSequence create -> create.relation();
             case SchemaSyntax.CreateView create -> create.relation();
             default -> null;
         };

@@ -8,6 +8,7 @@ import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import java.util.List;
@@ -54,6 +55,7 @@ final class DefinitionLimit {
 
     private static long measureText(RelationDefinition relation) {
         Stream<String> expressions = switch (relation) {
+            case SequenceDefinition _ -> Stream.empty();
             case ViewDefinition view -> Stream.of(view.querySql());
             case TableDefinition table ->
                 Streams.concat(

@@ -15,7 +15,7 @@ import java.util.Set;
 public final class SideEffectColumns {
 
     private static final Set<String> FUNCTION_NAMES =
-            Set.of("set_config", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
+            Set.of("set_config", "setval", "pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
     private static final ScalarFunction ALWAYS_TRUE = new ScalarFunction(
             "always true", List.of(SqlType.BOOLEAN), SqlType.BOOLEAN, Volatility.VOLATILE, false, null, (_, _) -> true);
 

@@ -3,6 +3,8 @@ package io.wharf.sql.ast;
 import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes schemas, tables or views. */
@@ -10,7 +12,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     enum ObjectKind {
         SCHEMA,
         TABLE,
-        VIEW
+        VIEW,
+        SEQUENCE
     }
 
     /** An expression with its source text. */
@@ -31,11 +34,56 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             List<CheckElement> checks)
             implements TableElement {}
 
-    record IdentityClause(Identity.Kind kind, long start, long increment) {}
+    record IdentityClause(
+            Identity.Kind kind,
+            long start,
+            long increment,
+            @Nullable QualifiedName sequenceName) {
+        public IdentityClause(Identity.Kind kind, long start, long increment) {
+            this(kind, start, increment, null);
+        }
+    }
+
+    enum SequenceParameter {
+        START,
+        RESTART,
+        INCREMENT,
+        MINVALUE,
+        MAXVALUE,
+        CACHE
+    }
+
+    /**
+     * The options that a statement gives for a sequence.
+     *
+     * @param parameters an empty value stands for the default, as in NO MAXVALUE or a plain RESTART
+     * @param ownedBy a column, or the name {@code none}
+     */
+    record SequenceOptions(
+            @Nullable SqlType type,
+            Map<SequenceParameter, OptionalLong> parameters,
+            @Nullable QualifiedName ownedBy,
+            @Nullable QualifiedName sequenceName) {
+        public long getValue(SequenceParameter parameter, long valueIfAbsent, long defaultValue) {
+            return parameters
+                    .getOrDefault(parameter, OptionalLong.of(valueIfAbsent))
+                    .orElse(defaultValue);
+        }
+    }
+
+    record CreateSequence(NewRelation relation, SequenceOptions options) implements SchemaSyntax {}
+
+    record SetSequenceOptions(SequenceOptions options) implements Alteration {}
+
+    record AddIdentity(String columnName, IdentityClause clause) implements Alteration {}
+
+    record DropIdentity(String columnName, boolean ifExists) implements Alteration {}
+
+    record SetIdentityKind(String columnName, Identity.Kind kind) implements Alteration {}
 
     /** A CHECK constraint with the source text of its condition. */
     record CheckElement(@Nullable String name, ExpressionSyntax condition, String sql, int sqlOffset)
-            implements TableElement {}
+            implements TableElement, Alteration {}
 
     record PrimaryKeyElement(@Nullable String name, List<Identifier> columnNames, int offset)
             implements TableElement, Alteration {}

@@ -7,6 +7,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.data.format.TextFormat;
@@ -15,7 +16,9 @@ import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.system.ObjectNames;
+import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -39,18 +42,25 @@ final class AlterBinder {
 
     Command bindAlter(SchemaSyntax.Alter alter) {
         if (alter.ifExists()
-                && context.getRelations().findRelation(alter.name()).isEmpty()) {
+                && context.getRelations().findTarget(alter.name(), alter.kind()).isEmpty()) {
             notices.add("relation \"" + alter.name().getLastPart() + "\" does not exist, skipping");
         } else {
-            RelationDefinition relation = context.getRelations().resolveRelation(alter.name());
-            DropBinder.checkKind(relation, relation instanceof ViewDefinition ? ObjectKind.VIEW : alter.kind());
+            RelationDefinition relation = context.getRelations().resolveTarget(alter.name(), alter.kind());
+            DropBinder.checkKind(
+                    relation, alter.kind() == ObjectKind.TABLE ? DropBinder.getKind(relation) : alter.kind());
+            SequenceBinder sequences = new SequenceBinder(context);
+            RelationDefinition altered = switch (alter.alterations().getFirst()) {
+                case SchemaSyntax.RenameRelation rename ->
+                    moveRelation(relation, relation.schemaName(), rename.newName());
+                case SchemaSyntax.SetSchema move -> moveToSchema(relation, move.schemaName());
+                case SchemaSyntax.SetSequenceOptions set ->
+                    sequences.applyOptions((SequenceDefinition) relation, set.options(), false);
+                default -> alterColumns(relation, alter.alterations());
+            };
             changes.add(new SchemaChange.AlterRelation(
-                    switch (alter.alterations().getFirst()) {
-                        case SchemaSyntax.RenameRelation rename ->
-                            moveRelation(relation, relation.schemaName(), rename.newName());
-                        case SchemaSyntax.SetSchema move -> moveToSchema(relation, move.schemaName());
-                        default -> alterColumns(relation, alter.alterations());
-                    }));
+                    relation instanceof SequenceDefinition sequence
+                            ? sequences.selectStoredRelation(sequence, (SequenceDefinition) altered)
+                            : altered));
         }
         Command.ChangeSchema change = new Command.ChangeSchema(
                 "ALTER " + alter.kind(), changes.stream().distinct().toList(), notices);
@@ -76,7 +86,11 @@ final class AlterBinder {
             newNames.addAll(table.listIndexNames());
         }
         for (String newName : newNames) {
-            if (ObjectNames.findOwner(catalog, schemaName, newName).isPresent()) {
+            if (ObjectNames.findOwner(catalog, schemaName, newName).isPresent()
+                    || (relation instanceof SequenceDefinition
+                            && RelationIndex.of(catalog)
+                                    .findByName(List.of(schemaName), newName)
+                                    .isPresent())) {
                 throw CreateBinder.createDuplicateRelationError(newName);
             }
         }
@@ -85,7 +99,7 @@ final class AlterBinder {
 
     private TableDefinition alterColumns(RelationDefinition relation, List<SchemaSyntax.Alteration> alterations) {
         if (!(relation instanceof TableDefinition table)) {
-            throw WharfException.createUnsupported("altering the columns of a view");
+            throw WharfException.createUnsupported("altering the columns of a view or sequence");
         }
         TableBuilder builder = new TableBuilder(context, table);
         TypeChanges typeChanges = new TypeChanges(context, table);
@@ -97,7 +111,21 @@ final class AlterBinder {
                     typeChanges.changeType(builder, set);
                     rejectDependentViews(table, builder.getColumn(set.columnName()));
                 }
-                case SchemaSyntax.AddColumn add -> addColumn(builder, add);
+                case SchemaSyntax.AddColumn add -> addColumn(builder, add, typeChanges);
+                case SchemaSyntax.CheckElement check -> {
+                    builder.addCheck(check);
+                    typeChanges.requireRewrite();
+                }
+                case SchemaSyntax.AddIdentity add -> builder.convertToIdentity(add.columnName(), add.clause());
+                case SchemaSyntax.SetIdentityKind set -> builder.changeIdentity(set.columnName(), set.kind());
+                case SchemaSyntax.DropIdentity drop -> {
+                    if (drop.ifExists()
+                            && builder.findDeclaredIdentity(drop.columnName()).isEmpty()) {
+                        notices.add(builder.describeColumn(drop.columnName()) + " is not an identity column, skipping");
+                    } else {
+                        builder.changeIdentity(drop.columnName(), null);
+                    }
+                }
                 case SchemaSyntax.DropColumn drop -> dropColumn(table, builder, drop);
                 case SchemaSyntax.RenameColumn rename -> builder.renameColumn(rename.columnName(), rename.newName());
                 case SchemaSyntax.RenameConstraint rename ->
@@ -110,7 +138,7 @@ final class AlterBinder {
                 case SchemaSyntax.UniqueElement unique -> builder.addUniqueConstraints(List.of(unique));
                 case SchemaSyntax.UniqueUsingIndex unique -> builder.adoptIndex(unique);
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
-                case SchemaSyntax.RenameRelation _, SchemaSyntax.SetSchema _ ->
+                case SchemaSyntax.RenameRelation _, SchemaSyntax.SetSchema _, SchemaSyntax.SetSequenceOptions _ ->
                     throw new IllegalArgumentException(alteration + " cannot follow another action");
             }
         }
@@ -129,6 +157,7 @@ final class AlterBinder {
             case SchemaSyntax.SetDefault set when set.defaultClause() == null -> 0;
             case SchemaSyntax.SetNotNull set when !set.notNull() -> 0;
             case SchemaSyntax.SetType _ -> 1;
+            case SchemaSyntax.CheckElement _ -> 3;
             default -> 2;
         };
     }
@@ -143,22 +172,34 @@ final class AlterBinder {
         }
     }
 
-    private void addColumn(TableBuilder builder, SchemaSyntax.AddColumn add) {
+    private void addColumn(TableBuilder builder, SchemaSyntax.AddColumn add, TypeChanges typeChanges) {
         String name = add.column().name().name();
         if (add.ifNotExists() && builder.findColumn(name).isPresent()) {
             notices.add(builder.describeColumn(name) + " already exists, skipping");
             return;
         }
         if (add.column().identity() != null || !add.column().checks().isEmpty()) {
-            throw WharfException.createUnsupported(
-                    "adding a serial or identity column, or one with a CHECK constraint,");
+            typeChanges.requireRewrite();
         }
         builder.addColumn(add.column());
+        add.column().checks().forEach(builder::addCheck);
+        ColumnDefinition column = builder.getColumn(name);
+        builder.build()
+                .findIdentity(column)
+                .ifPresent(identity -> typeChanges.fillColumn(column, Identities.createNextValue(column, identity)));
         builder.addUniqueConstraints(add.column().uniqueConstraints());
         SchemaSyntax.SourceExpression clause = add.column().defaultClause();
         if (clause != null) {
-            ColumnDefinition column = builder.getColumn(name);
-            Object value = evaluateConstant(WriteTarget.bindDefault(context, clause.expression(), column));
+            Expression expression = WriteTarget.bindDefault(context, clause.expression(), column);
+            if (Expressions.anyMatch(
+                    expression,
+                    node -> !(node instanceof Expression.Constant
+                            || node instanceof Expression.Cast
+                            || node instanceof Expression.ArrayConstructor))) {
+                typeChanges.fillColumn(column, expression);
+                return;
+            }
+            Object value = evaluateConstant(expression);
             builder.setMissingValue(
                     name, value == null ? null : TextFormat.formatValue(value, column.type(), ZoneOffset.UTC));
         }
@@ -176,9 +217,7 @@ final class AlterBinder {
                         context.getEnvironment().timeZone());
             case Expression.ArrayConstructor array ->
                 array.elements().stream().map(this::evaluateConstant).toList();
-            default ->
-                throw WharfException.createUnsupported("adding a column whose default is not a constant")
-                        .withHint("Add the column, set its default, then UPDATE the existing rows.");
+            default -> throw new IllegalArgumentException("expression is not a constant: " + expression);
         };
     }
 

@@ -238,7 +238,7 @@ final class BindContext {
                 .toList();
     }
 
-    private boolean dependsOnPrimaryKey(ViewDefinition view, long tableId) {
+    boolean dependsOnPrimaryKey(ViewDefinition view, long tableId) {
         BindContext viewContext = new BindContext(environment, "", List.of(), history);
         try {
             viewContext.relations.expandView(view);

@@ -94,6 +94,7 @@ public final class Binder {
             case SchemaSyntax.CloneTable clone -> new CloneBinder(context).bindClone(clone);
             case SchemaSyntax.RestoreTable restore -> new CloneBinder(context).bindRestore(restore);
             case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
+            case SchemaSyntax.CreateSequence create -> new SequenceBinder(context).bindCreate(create);
             case SchemaSyntax.CreateIndex create -> new IndexBinder(context).bindCreate(create);
             case SchemaSyntax.RenameIndex rename -> new IndexBinder(context).bindRename(rename);
             case SchemaSyntax.DropIndex drop -> new IndexBinder(context).bindDrop(drop);

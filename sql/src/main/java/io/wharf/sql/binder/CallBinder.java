@@ -15,6 +15,7 @@ import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.SequenceFunctions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fallibility;
@@ -136,6 +137,11 @@ final class CallBinder {
                         SqlState.FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in " + clause.name());
             }
             return clause.setCalls().addCall(name, binder.bindAll(call.arguments()));
+        }
+        if (SequenceFunctions.NAMES.contains(name)
+                && context.getZonedLiterals().isRecording()
+                && !clause.name().equals("DEFAULT expressions")) {
+            throw WharfException.createUnsupported(name + " in a view, check or index");
         }
         if (call.arguments().size() == 1 && CAST_FUNCTIONS.containsKey(name)) {
             return binder.bind(new ExpressionSyntax.TypeCast(

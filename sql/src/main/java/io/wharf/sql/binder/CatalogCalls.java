@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.CatalogType;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ColumnNames;
@@ -275,9 +276,13 @@ final class CatalogCalls {
         List<String> schemaNames = schemaName == null ? context.getEnvironment().searchPath() : List.of(schemaName);
         return context.getRelations()
                 .findRelation(name)
+                .filter(relation -> !(relation instanceof SequenceDefinition))
+                .or(() -> context.getRelations()
+                        .findRelationOrSequence(name)
+                        .filter(SequenceDefinition.class::isInstance))
                 .map(oids::getRelationOid)
                 .or(() -> schemaNames.stream()
-                        .flatMap(schema -> oids.findIndexOrSequence(schema, name.getLastPart()).stream())
+                        .flatMap(schema -> oids.findIndex(schema, name.getLastPart()).stream())
                         .findFirst());
     }
 
@@ -338,7 +343,12 @@ final class CatalogCalls {
                                         SqlType.INTEGER, EXPANDED_ARRAY_FIELDS.indexOf(selection.fieldName()) + 1L)));
     }
 
-    Expression expandMacro(SystemCatalog.Macro macro, List<Expression> arguments) {
+    BoundQuery expandTableMacro(SystemCatalog.Macro macro, List<Expression> arguments) {
+        Scope scope = createMacroScope(coerceArguments(macro, arguments));
+        return context.bindStoredText(() -> QueryBinder.bindQuery(context, macro.body(), scope));
+    }
+
+    private List<Expression> coerceArguments(SystemCatalog.Macro macro, List<Expression> arguments) {
         List<Expression> coerced = new ArrayList<>();
         for (SqlType type : macro.parameterTypes()) {
             Expression argument = arguments.get(coerced.size());
@@ -347,6 +357,11 @@ final class CatalogCalls {
                             ? convertToOid(argument, "regclass")
                             : context.getCoercions().coerce(argument, type, CastContext.ASSIGNMENT));
         }
+        return coerced;
+    }
+
+    Expression expandMacro(SystemCatalog.Macro macro, List<Expression> arguments) {
+        List<Expression> coerced = coerceArguments(macro, arguments);
         QuerySyntax.Select select = (QuerySyntax.Select) macro.body().body();
         return select.from().isEmpty()
                 ? bindMacroBody(select.items().getFirst().expression(), coerced)
@@ -371,13 +386,17 @@ final class CatalogCalls {
     }
 
     private Expression bindMacroBody(ExpressionSyntax body, List<Expression> coerced) {
-        Scope scope = Scope.EMPTY.createChild(new Namespace(
+        Scope scope = createMacroScope(coerced);
+        return context.bindStoredText(() -> new ExpressionBinder(context, scope, binder.getClause()).bind(body));
+    }
+
+    private static Scope createMacroScope(List<Expression> coerced) {
+        return Scope.EMPTY.createChild(new Namespace(
                 List.of(),
                 Field.createAll(
                         IntStream.rangeClosed(1, coerced.size())
                                 .mapToObj(number -> "$" + number)
                                 .toList(),
                         coerced)));
-        return context.bindStoredText(() -> new ExpressionBinder(context, scope, binder.getClause()).bind(body));
     }
 }

@@ -156,7 +156,9 @@ final class CloneBinder {
                         source.primaryKey(),
                         Math.max(source.nextColumnId(), target.nextColumnId()),
                         source.checks(),
-                        source.identities(),
+                        source.identities().stream()
+                                .map(identity -> keepsNames ? identity : identity.withSequenceName(null))
+                                .toList(),
                         keepsNames ? source.keyName() : ObjectNames.generateName(target.name(), "", "pkey", isUsed),
                         keepsNames ? source.indexes() : List.of(),
                         source.comments()));

@@ -7,6 +7,7 @@ import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
@@ -56,7 +57,7 @@ final class CreateBinder {
         return new Command.ChangeSchema("CREATE SCHEMA", List.of(new SchemaChange.CreateSchema(name)), List.of());
     }
 
-    private static Command.ChangeSchema skipExisting(String commandTag, boolean ifNotExists, WharfException error) {
+    static Command.ChangeSchema skipExisting(String commandTag, boolean ifNotExists, WharfException error) {
         if (!ifNotExists) {
             throw error;
         }
@@ -166,6 +167,9 @@ final class CreateBinder {
 
     private void copyColumns(SchemaSyntax.LikeElement like, TableBuilder builder) {
         RelationDefinition source = relations.resolveScanned(like.source());
+        if (source instanceof SequenceDefinition) {
+            DropBinder.checkKind(source, SchemaSyntax.ObjectKind.TABLE);
+        }
         source.columns()
                 .forEach(column -> builder.addColumn(
                         column.name(),

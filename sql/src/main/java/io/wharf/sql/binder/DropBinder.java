@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
@@ -32,11 +33,19 @@ final class DropBinder {
     }
 
     static String describeRelation(RelationDefinition relation) {
-        return (relation instanceof TableDefinition ? "table " : "view ") + Keywords.quoteIdentifier(relation.name());
+        return getKind(relation).name().toLowerCase(Locale.ROOT) + " " + Keywords.quoteIdentifier(relation.name());
+    }
+
+    static ObjectKind getKind(RelationDefinition relation) {
+        return switch (relation) {
+            case TableDefinition _ -> ObjectKind.TABLE;
+            case ViewDefinition _ -> ObjectKind.VIEW;
+            case SequenceDefinition _ -> ObjectKind.SEQUENCE;
+        };
     }
 
     static void checkKind(RelationDefinition relation, ObjectKind kind) {
-        if ((relation instanceof TableDefinition) != (kind == ObjectKind.TABLE)) {
+        if (getKind(relation) != kind) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,
                     "\"" + relation.name() + "\" is not a " + kind.name().toLowerCase(Locale.ROOT));
@@ -127,11 +136,16 @@ final class DropBinder {
         Set<RelationDefinition> named = new LinkedHashSet<>();
         for (QualifiedName name : drop.names()) {
             context.getRelations()
-                    .findRelation(name)
+                    .findTarget(name, drop.kind())
                     .ifPresentOrElse(
                             named::add, () -> reportMissing(drop, SqlState.UNDEFINED_TABLE, name.getLastPart()));
         }
         named.forEach(relation -> checkKind(relation, drop.kind()));
+        if (drop.kind() == ObjectKind.SEQUENCE) {
+            return new SequenceBinder(context)
+                    .dropSequences(
+                            named.stream().map(SequenceDefinition.class::cast).toList(), drop.cascade());
+        }
         List<RelationDefinition> closure = addDependentViews(catalog, List.copyOf(named));
         String subject = named.stream().map(DropBinder::describeRelation).collect(Collectors.joining(", "));
         List<SchemaChange> changes = new ArrayList<>(dropDependents(
@@ -149,6 +163,9 @@ final class DropBinder {
         List<SchemaChange> changes = new ArrayList<>();
         for (RelationDefinition relation : tables) {
             changes.add(new SchemaChange.TruncateTable(relation.id()));
+            if (truncate.restartsIdentities()) {
+                changes.addAll(new SequenceBinder(context).restartOwnedSequences(relation));
+            }
             if (truncate.restartsIdentities()
                     && relation instanceof TableDefinition table
                     && !table.identities().isEmpty()) {

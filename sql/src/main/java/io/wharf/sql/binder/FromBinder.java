@@ -3,11 +3,13 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SetFunction;
@@ -16,6 +18,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,7 +127,8 @@ final class FromBinder {
                     nameColumns(Field.createAll(scan.names(), scan.outputs()), alias, name.getLastPart()));
         }
         RelationResolver relations = context.getRelations();
-        RelationDefinition relation = relations.resolveScanned(name);
+        RelationDefinition relation = relations.resolveTarget(name, SchemaSyntax.ObjectKind.TABLE);
+        relations.recordReference(table, relation);
         Plan lockedScan = context.getLockedScans().get(table);
         BoundQuery scan = switch (relation) {
             case TableDefinition _ when lockedScan != null -> BoundQuery.of(lockedScan, List.of());
@@ -134,6 +138,7 @@ final class FromBinder {
                                 ? context.createSystemScan(definition)
                                 : context.createScan(definition, false),
                         List.of());
+            case SequenceDefinition sequence -> new SequenceBinder(context).bindScan(sequence);
             case ViewDefinition view -> relations.expandView(view);
         };
         return nameRelation(name, alias, relation, scan);
@@ -154,7 +159,8 @@ final class FromBinder {
                         fields,
                         primaryKey,
                         false,
-                        RelationResolver.listCurrentFields(relation, scan))));
+                        RelationResolver.listCurrentFields(relation, scan),
+                        ObjectIdentifiers.findSystemOid(relation))));
     }
 
     private Source bindFunctionTable(TableSyntax.FunctionTable table, Namespace preceding) {
@@ -163,6 +169,20 @@ final class FromBinder {
         String name = CallBinder.resolveName(table.call());
         if (name.equals("pg_get_keywords") || name.equals("pg_available_extensions")) {
             return bindNamedTable(new TableSyntax.NamedTable(table.call().name(), table.alias()));
+        }
+        SystemCatalog.Macro macro = SystemCatalog.findTableMacro(
+                        name, table.call().arguments().size())
+                .orElse(null);
+        if (macro != null && !table.withOrdinality()) {
+            BoundQuery query = new CatalogCalls(binder)
+                    .expandTableMacro(macro, binder.bindAll(table.call().arguments()));
+            Plan rows = query.toPlan(context);
+            return new Source(
+                    rows,
+                    nameColumns(
+                            Field.createAll(query.names(), Field.referenceSymbols(rows.outputs())),
+                            table.alias(),
+                            name));
         }
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;
@@ -204,6 +224,7 @@ final class FromBinder {
                         fields,
                         List.of(),
                         fields.size() == 1,
+                        null,
                         null)));
     }
 

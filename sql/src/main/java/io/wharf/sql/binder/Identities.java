@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Generator;
 import io.wharf.data.Identity;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -10,19 +11,12 @@ import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 
 /** Defines the generators of serial and identity columns, and binds their values. */
 final class Identities {
 
-    private static final Map<TypeKind, Long> MAX_VALUES = Map.of(
-            TypeKind.SMALLINT,
-            (long) Short.MAX_VALUE,
-            TypeKind.INTEGER,
-            (long) Integer.MAX_VALUE,
-            TypeKind.BIGINT,
-            Long.MAX_VALUE);
+    private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
 
     private Identities() {}
 
@@ -33,7 +27,15 @@ final class Identities {
         return restartIdentity(
                 column,
                 new Identity(
-                        column.id(), clause.kind(), 0, clause.start(), clause.start(), clause.increment(), 0, false),
+                        column.id(),
+                        clause.kind(),
+                        0,
+                        clause.start(),
+                        clause.start(),
+                        clause.increment(),
+                        0,
+                        false,
+                        null),
                 clause.start());
     }
 
@@ -48,25 +50,27 @@ final class Identities {
                 value,
                 identity.increment(),
                 0,
-                false);
+                false,
+                identity.sequenceName());
     }
 
     /** Throws 22023 unless a generator of {@code column} can start at {@code value}. */
     static void checkRange(ColumnDefinition column, long value) {
-        if (!MAX_VALUES.containsKey(column.type().kind())) {
+        if (!INTEGER_KINDS.contains(column.type().kind())) {
             throw new WharfException(
                     SqlState.INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
         }
-        if (value < 1 || value > getMaxValue(column)) {
+        if (value < 1 || value > Generator.getMaxValue(column.type())) {
             throw new WharfException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "START or RESTART value (" + value + ") must be between 1 and " + getMaxValue(column));
+                    "START or RESTART value (" + value + ") must be between 1 and "
+                            + Generator.getMaxValue(column.type()));
         }
     }
 
     /** Returns the volatile call that yields the column's next value. SQL cannot name this function. */
     static Expression createNextValue(ColumnDefinition column, Identity identity) {
-        long maxNumber = Math.floorDiv(getMaxValue(column) - identity.restart(), identity.increment());
+        Generator generator = identity.createGenerator(column);
         ScalarFunction function = new ScalarFunction(
                 identity.formatFunctionName(),
                 List.of(),
@@ -74,20 +78,7 @@ final class Identities {
                 Volatility.VOLATILE,
                 false,
                 null,
-                (_, session) -> {
-                    long number = session.takeCounterNumber(identity.counterId());
-                    if (number > maxNumber) {
-                        throw new WharfException(
-                                SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-                                "the generator of column \"" + column.name() + "\" reached its maximum value ("
-                                        + getMaxValue(column) + ")");
-                    }
-                    return identity.restart() + identity.increment() * number;
-                });
+                (_, session) -> session.takeNextValue(generator));
         return new Expression.Call(function, List.of());
-    }
-
-    private static long getMaxValue(ColumnDefinition column) {
-        return Objects.requireNonNull(MAX_VALUES.get(column.type().kind()));
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
 import io.wharf.sql.plan.Expression;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ record Namespace(List<Relation> relations, List<Field> fields) {
      * @param scalar whether it is a function with one column, for which its name also stands
      * @param rowTypeFields the current columns of a table or view, whatever its column aliases and its columns at the
      *     creation of an enclosing view; otherwise null
+     * @param systemOid the OID of a system relation, which has the column {@code tableoid}; otherwise null
      */
     record Relation(
             String name,
@@ -34,9 +36,25 @@ record Namespace(List<Relation> relations, List<Field> fields) {
             List<Field> fields,
             List<Expression> primaryKey,
             boolean scalar,
-            @Nullable List<Field> rowTypeFields) {
+            @Nullable List<Field> rowTypeFields,
+            @Nullable Long systemOid) {
         Relation(String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey) {
-            this(name, schemaName, fields, primaryKey, false, null);
+            this(name, schemaName, fields, primaryKey, false, null, null);
+        }
+
+        /** Returns the columns that {@code *} omits. The first column of a system relation is NULL only where an outer join has no row. */
+        List<Field> listSystemFields() {
+            return systemOid == null
+                    ? List.of()
+                    : List.of(new Field(
+                            "tableoid",
+                            new Expression.Case(
+                                    SqlType.OID,
+                                    List.of(new Expression.When(
+                                            new Expression.IsNull(
+                                                    fields.getFirst().value()),
+                                            Coercions.createNull(SqlType.OID))),
+                                    new Expression.Constant(SqlType.OID, systemOid))));
         }
     }
 

@@ -5,18 +5,23 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,7 @@ final class RelationResolver {
     private final ImmutableSetMultimap.Builder<Long, Long> viewSourceIds = ImmutableSetMultimap.builder();
     private @Nullable ViewDefinition expandedView;
     private int scanCount;
+    private Consumer<TableSyntax.NamedTable> referenceListener = _ -> {};
 
     RelationResolver(BindContext context, BindEnvironment environment) {
         this.context = context;
@@ -96,6 +102,8 @@ final class RelationResolver {
         checkUserSchema(relation.schemaName());
         if (relation instanceof TableDefinition table) {
             return table;
+        } else if (relation instanceof SequenceDefinition) {
+            DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
         }
         throw context.createError(
                 SqlState.FEATURE_NOT_SUPPORTED,
@@ -132,6 +140,43 @@ final class RelationResolver {
                                 ? List.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA)
                                 : environment.searchPath(),
                         name.getLastPart());
+    }
+
+    /** Like {@link #findRelation(QualifiedName)}, but it also finds the implicit sequences of serial and identity columns. */
+    Optional<RelationDefinition> findRelationOrSequence(QualifiedName name) {
+        String schemaName = findSchemaName(name);
+        return RelationIndex.of(environment.catalog())
+                .findByName(schemaName == null ? environment.searchPath() : List.of(schemaName), name.getLastPart());
+    }
+
+    /** Finds the target of a statement on a relation of {@code kind}. A table or view takes precedence over an implicit sequence. */
+    Optional<RelationDefinition> findTarget(QualifiedName name, SchemaSyntax.ObjectKind kind) {
+        return findRelation(name)
+                .filter(relation ->
+                        kind != SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))
+                .or(() -> context.isInStoredText() ? Optional.empty() : findRelationOrSequence(name));
+    }
+
+    RelationDefinition resolveTarget(QualifiedName name, SchemaSyntax.ObjectKind kind) {
+        return findTarget(name, kind).orElseGet(() -> resolveRelation(name));
+    }
+
+    /** Expands {@code view}, and passes to {@code listener} each FROM item of its own text that names a relation. */
+    BoundQuery inspectView(ViewDefinition view, Consumer<TableSyntax.NamedTable> listener) {
+        referenceListener = table -> {
+            if (view.equals(expandedView)) {
+                listener.accept(table);
+            }
+        };
+        return expandView(view);
+    }
+
+    void recordReference(TableSyntax.NamedTable table, RelationDefinition relation) {
+        referenceListener.accept(table);
+        // The function that reads a sequence checks its privileges.
+        if (!(relation instanceof SequenceDefinition)) {
+            recordScan(relation);
+        }
     }
 
     private Optional<ViewDefinition.Dependency> findDependency(QualifiedName name) {

@@ -63,10 +63,10 @@ record Scope(
     Expression resolveColumn(QualifiedName name) {
         String columnName = name.getLastPart();
         if (name.getQualifier() != null) {
-            Field field = findField(
-                    resolveRelation(name.parts().subList(0, name.parts().size() - 1))
-                            .fields(),
-                    columnName);
+            Namespace.Relation relation =
+                    resolveRelation(name.parts().subList(0, name.parts().size() - 1));
+            Field field = findField(relation.fields(), columnName);
+            field = field != null ? field : findField(relation.listSystemFields(), columnName);
             if (field == null) {
                 throw new WharfException(
                         SqlState.UNDEFINED_COLUMN,
@@ -77,6 +77,13 @@ record Scope(
         boolean namesRelation = false;
         for (Scope scope = this; scope != null; scope = scope.parent) {
             Field field = findField(scope.namespace.fields(), columnName);
+            if (field == null && columnName.equals("tableoid")) {
+                field = findField(
+                        scope.namespace.relations().stream()
+                                .flatMap(relation -> relation.listSystemFields().stream())
+                                .toList(),
+                        columnName);
+            }
             if (field != null) {
                 return field.value();
             }

@@ -11,10 +11,13 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.parser.ColumnRenaming;
+import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.ObjectNames;
+import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -156,7 +159,55 @@ final class TableBuilder {
     }
 
     void addIdentity(String columnName, SchemaSyntax.IdentityClause clause) {
-        identities.add(Identities.createIdentity(getColumn(columnName), clause));
+        Identity identity = Identities.createIdentity(getColumn(columnName), clause);
+        QualifiedName name = clause.sequenceName();
+        if (name != null) {
+            if (name.getQualifier() != null && !getSchemaName().equals(name.getQualifier())) {
+                throw WharfException.createUnsupported("an identity sequence in another schema than its table");
+            } else if (RelationIndex.of(context.getEnvironment().catalog())
+                    .findByName(List.of(getSchemaName()), name.getLastPart())
+                    .isPresent()) {
+                throw CreateBinder.createDuplicateRelationError(name.getLastPart());
+            }
+            identity = identity.withSequenceName(checkIndexName(name.getLastPart()));
+        }
+        identities.add(identity);
+    }
+
+    void convertToIdentity(String columnName, SchemaSyntax.IdentityClause clause) {
+        ColumnDefinition column = getColumn(columnName);
+        if (!column.notNull()
+                || column.defaultSql() != null
+                || build().findIdentity(column).isPresent()) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    describeColumn(columnName)
+                            + " must be NOT NULL, without a default or an identity, before identity can be added");
+        }
+        addIdentity(columnName, clause);
+    }
+
+    /** Returns the column's identity, unless it is that of a serial type. */
+    Optional<Identity> findDeclaredIdentity(String columnName) {
+        int columnId = getColumn(columnName).id();
+        return identities.stream()
+                .filter(identity -> identity.columnId() == columnId && identity.kind() != Identity.Kind.SERIAL)
+                .findFirst();
+    }
+
+    /** Drops the identity if {@code kind} is null. */
+    void changeIdentity(String columnName, Identity.@Nullable Kind kind) {
+        Identity identity = findDeclaredIdentity(columnName).orElseThrow(() -> createNoIdentityError(columnName));
+        if (kind == null) {
+            identities.remove(identity);
+        } else {
+            identities.set(identities.indexOf(identity), identity.withKind(kind));
+        }
+    }
+
+    private WharfException createNoIdentityError(String columnName) {
+        return new WharfException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeColumn(columnName) + " is not an identity column");
     }
 
     /** Makes a column take its values from the counter of {@code source}, a column of another table. */
@@ -169,16 +220,14 @@ final class TableBuilder {
                 source.restart(),
                 source.increment(),
                 source.sourceTableId(),
-                source.trusted()));
+                source.trusted(),
+                null));
     }
 
     /** Restarts at {@code value}, or at the start value if it is null. */
     void restartIdentity(String columnName, @Nullable Long value) {
         ColumnDefinition column = getColumn(columnName);
-        Identity identity = build().findIdentity(column)
-                .orElseThrow(() -> new WharfException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        describeColumn(columnName) + " is not an identity column"));
+        Identity identity = build().findIdentity(column).orElseThrow(() -> createNoIdentityError(columnName));
         identities.set(
                 identities.indexOf(identity),
                 Identities.restartIdentity(column, identity, value == null ? identity.start() : value));
@@ -199,9 +248,7 @@ final class TableBuilder {
     }
 
     private void rejectIdentity(String columnName) {
-        int columnId = getColumn(columnName).id();
-        if (identities.stream()
-                .anyMatch(identity -> identity.columnId() == columnId && identity.kind() != Identity.Kind.SERIAL)) {
+        if (findDeclaredIdentity(columnName).isPresent()) {
             throw new WharfException(SqlState.SYNTAX_ERROR, describeColumn(columnName) + " is an identity column");
         }
     }
@@ -274,7 +321,11 @@ final class TableBuilder {
                     : error;
         }
         Checks.rejectSubqueries(value, "DEFAULT expression");
-        return context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset());
+        return SequenceReferences.replaceArguments(
+                context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset()),
+                name -> SequenceReferences.formatReference(
+                        SequenceBinder.resolveReference(name, context.getEnvironment())
+                                .id()));
     }
 
     void setMissingValue(String name, @Nullable String valueText) {

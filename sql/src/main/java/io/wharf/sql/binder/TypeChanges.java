@@ -76,6 +76,17 @@ final class TypeChanges {
                 column.notNullName()));
     }
 
+    /** Makes the statement write all rows again, which tests them against a new CHECK constraint. */
+    void requireRewrite() {
+        requiresRewrite = true;
+    }
+
+    /** Makes the statement evaluate {@code value} for the added {@code column} of each row. */
+    void fillColumn(ColumnDefinition column, Expression value) {
+        newValues.put(column.id(), value);
+        requireRewrite();
+    }
+
     /** Returns the insert of all rows of the table into {@code altered}, or null if the stored rows stay valid. */
     @Nullable
     Write findRewrite(TableDefinition altered) {

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -76,7 +77,9 @@ final class ViewDependencies {
 
     /** Records a {@code regclass} literal. {@code relation} is null for an index or a sequence. */
     void recordLiteral(QualifiedName name, @Nullable RelationDefinition relation) {
-        if (relation == null || SystemCatalog.isTemporarySchema(relation.schemaName())) {
+        if (relation == null
+                || relation instanceof SequenceDefinition
+                || SystemCatalog.isTemporarySchema(relation.schemaName())) {
             hasUntrackedLiteral = true;
         } else {
             recordScan(name, relation, List.of());

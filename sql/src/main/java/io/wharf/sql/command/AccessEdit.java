@@ -1,5 +1,6 @@
 package io.wharf.sql.command;
 
+import io.wharf.sql.ast.SchemaSyntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +19,21 @@ public sealed interface AccessEdit extends Command {
     record CreateOwnedSchema(@Nullable String schemaName, boolean ifNotExists, String ownerName)
             implements AccessEdit {}
 
-    record ChangeRelationPrivileges(PrivilegeChange change, List<List<String>> relationNames) implements AccessEdit {}
+    record ChangeRelationPrivileges(PrivilegeChange change, List<List<String>> relationNames, boolean forSequences)
+            implements AccessEdit {}
 
-    /** {@code ON ALL TABLES IN SCHEMA}. */
-    record ChangeAllRelationPrivileges(PrivilegeChange change, List<String> schemaNames) implements AccessEdit {}
+    /** {@code ON ALL TABLES IN SCHEMA}, or {@code ALL SEQUENCES}. */
+    record ChangeAllRelationPrivileges(PrivilegeChange change, List<String> schemaNames, boolean forSequences)
+            implements AccessEdit {}
 
     record ChangeSchemaPrivileges(PrivilegeChange change, List<String> schemaNames) implements AccessEdit {}
 
     /** If {@code schemaNames} is empty, it applies to every schema. */
-    record ChangeDefaultPrivileges(PrivilegeChange change, List<String> roleNames, List<String> schemaNames)
+    record ChangeDefaultPrivileges(
+            PrivilegeChange change, List<String> roleNames, List<String> schemaNames, boolean forSequences)
             implements AccessEdit {}
 
-    record SetRelationOwner(List<String> relationName, boolean requiresView, boolean ifExists, String ownerName)
+    record SetRelationOwner(List<String> relationName, SchemaSyntax.ObjectKind kind, boolean ifExists, String ownerName)
             implements AccessEdit {}
 
     record SetSchemaOwner(String schemaName, String ownerName) implements AccessEdit {}
@@ -44,7 +48,7 @@ public sealed interface AccessEdit extends Command {
             case ChangeAllRelationPrivileges edit -> edit.change().getCommandTag();
             case ChangeSchemaPrivileges edit -> edit.change().getCommandTag();
             case ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
-            case SetRelationOwner edit -> edit.requiresView() ? "ALTER VIEW" : "ALTER TABLE";
+            case SetRelationOwner edit -> "ALTER " + edit.kind();
             case CreateOwnedSchema _ -> "CREATE SCHEMA";
             case SetSchemaOwner _ -> "ALTER SCHEMA";
             case ReassignOwned _ -> "REASSIGN OWNED";

@@ -7,7 +7,7 @@ import io.wharf.common.WharfException;
 import java.util.Locale;
 
 /** Parses the privilege lists of {@code has_table_privilege} and the like. */
-final class PrivilegeFunctions {
+public final class PrivilegeFunctions {
     /** PostgreSQL's names, which include privileges that only an owner has in Wharf. */
     private static final ImmutableSetMultimap<String, String> NAMES_BY_OBJECT_TYPE =
             ImmutableSetMultimap.<String, String>builder()
@@ -30,7 +30,13 @@ final class PrivilegeFunctions {
 
     private PrivilegeFunctions() {}
 
+    /** Returns a role's name as an {@code aclitem} has it. */
+    public static String quoteGrantee(String name) {
+        return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
+    }
+
     static void defineAll(Registry registry) {
+        registry.define("wharf_quote_grantee(text) -> text").withJava(call -> quoteGrantee(call.getText(0)));
         registry.define("wharf_parse_privileges(text, text) -> text[]")
                 .withSession()
                 .withJava(call -> Splitter.on(',')

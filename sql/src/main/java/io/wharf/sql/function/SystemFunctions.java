@@ -36,6 +36,13 @@ final class SystemFunctions {
                 .withSql("concat(sleep_ms(CAST(greatest({0}, 0) * 1000 AS BIGINT)))");
         defineSessionFunctions(registry);
         LockFunctions.defineAll(registry);
+        SequenceFunctions.defineAll(registry);
+        registry.define("wharf_name_subscript(name, int4) -> text").withJava(call -> {
+            int index = call.getInt(1);
+            return index < 0 || index >= call.getText(0).length()
+                    ? null
+                    : Character.toString(call.getText(0).codePointAt(index));
+        });
     }
 
     private static void defineSessionFunctions(Registry registry) {
@@ -51,6 +58,9 @@ final class SystemFunctions {
         registry.define("current_user, current_role, user() -> name")
                 .withSession()
                 .withJava(call -> call.getSession().getUserName());
+        registry.define("wharf_get_view_text(oid) -> text")
+                .withSession()
+                .withJava(call -> call.getSession().findViewText(call.getLong(0)));
         registry.define("pg_backend_pid() -> int4")
                 .withSession()
                 .withJava(call -> call.getSession().getProcessId());

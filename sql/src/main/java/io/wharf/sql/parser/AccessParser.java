@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
@@ -94,14 +95,15 @@ final class AccessParser {
 
     private @Nullable Command parseOwnerChange() {
         int startIndex = tokens.getIndex();
-        boolean requiresView = tokens.accept("alter", "view");
-        if (requiresView || tokens.accept("alter", "table")) {
+        if (tokens.peek(1).matchesAny(Set.of("table", "view", "sequence")) && tokens.accept("alter")) {
+            SchemaSyntax.ObjectKind kind =
+                    SchemaSyntax.ObjectKind.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
             boolean ifExists = tokens.accept("if", "exists");
             tokens.rejectFeature("a tablespace", "all");
             tokens.accept("only");
             List<String> name = tokens.parseQualifiedName().parts();
             if (tokens.accept("owner", "to")) {
-                return new AccessEdit.SetRelationOwner(name, requiresView, ifExists, parseRoleName());
+                return new AccessEdit.SetRelationOwner(name, kind, ifExists, parseRoleName());
             }
         } else if (tokens.accept("alter", "database")) {
             String name = tokens.parseName();
@@ -130,15 +132,10 @@ final class AccessParser {
         List<String> names = parseGrantedNames();
         tokens.expect("on");
         tokens.rejectFeature(
-                "a default privilege on this kind of object",
-                "sequences",
-                "functions",
-                "routines",
-                "types",
-                "schemas",
-                "large");
-        tokens.expect("tables");
-        return new AccessEdit.ChangeDefaultPrivileges(parseChange(grant, names), roleNames, schemaNames);
+                "a default privilege on this kind of object", "functions", "routines", "types", "schemas", "large");
+        boolean forSequences = tokens.isAt("sequences");
+        tokens.expect(forSequences ? "sequences" : "tables");
+        return new AccessEdit.ChangeDefaultPrivileges(parseChange(grant, names), roleNames, schemaNames, forSequences);
     }
 
     private List<String> parseOptionalSchemas() {
@@ -151,9 +148,10 @@ final class AccessParser {
             return new AccessCommand.ChangeMembership(grant, names, parseGrantees(grant));
         }
         tokens.expect("on");
-        if (tokens.accept("all", "tables", "in", "schema")) {
+        boolean forAllSequences = tokens.accept("all", "sequences", "in", "schema");
+        if (forAllSequences || tokens.accept("all", "tables", "in", "schema")) {
             List<String> schemaNames = tokens.parseList(tokens::parseName);
-            return new AccessEdit.ChangeAllRelationPrivileges(parseChange(grant, names), schemaNames);
+            return new AccessEdit.ChangeAllRelationPrivileges(parseChange(grant, names), schemaNames, forAllSequences);
         } else if (tokens.accept("schema")) {
             List<String> schemaNames = tokens.parseList(tokens::parseName);
             return new AccessEdit.ChangeSchemaPrivileges(parseChange(grant, names), schemaNames);
@@ -164,17 +162,17 @@ final class AccessParser {
             List<String> groupNames = tokens.parseList(tokens::parseName);
             return new AccessCommand.ChangeGroupPrivileges(parseChange(grant, names), groupNames);
         }
-        tokens.rejectFeature("a privilege on this kind of object", "all", "sequence", "function", "procedure");
+        tokens.rejectFeature("a privilege on this kind of object", "all", "function", "procedure");
         boolean namesObjectKind = tokens.peek().matchesAny(UNSUPPORTED_OBJECT_KINDS)
                 && tokens.peek(1).isLabel()
                 && !tokens.peek(1).matches(grant ? "to" : "from");
         if (namesObjectKind) {
             throw tokens.createUnsupported("a privilege on this kind of object");
         }
-        tokens.accept("table");
+        boolean forSequences = !tokens.accept("table") && tokens.accept("sequence");
         List<List<String>> relationNames =
                 tokens.parseList(() -> tokens.parseQualifiedName().parts());
-        return new AccessEdit.ChangeRelationPrivileges(parseChange(grant, names), relationNames);
+        return new AccessEdit.ChangeRelationPrivileges(parseChange(grant, names), relationNames, forSequences);
     }
 
     /** Returns the names of privileges or roles; none for ALL PRIVILEGES. */

@@ -4,11 +4,16 @@ import com.google.common.primitives.Longs;
 import io.wharf.common.SqlState;
 import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.ast.SchemaSyntax.SequenceParameter;
+import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the serial types and the clauses of identity columns. */
+/** Parses the serial types, the clauses of identity columns and the options of sequences. */
 final class IdentityParser {
     private static final Map<String, SqlType> SERIAL_TYPES = Map.of(
             "smallserial",
@@ -40,30 +45,70 @@ final class IdentityParser {
 
     /** Parses the text after GENERATED. */
     SchemaSyntax.IdentityClause parseIdentityClause() {
-        Identity.Kind kind = tokens.accept("always") ? Identity.Kind.ALWAYS : Identity.Kind.BY_DEFAULT;
-        if (kind == Identity.Kind.BY_DEFAULT) {
-            tokens.expect("by", "default");
-        }
+        Identity.Kind kind = parseKind();
         tokens.expect("as");
         tokens.rejectFeature("a generated column", "(");
         tokens.expect("identity");
-        long start = 1;
-        long increment = 1;
-        boolean hasOptions = tokens.accept("(");
-        while (hasOptions && !tokens.accept(")")) {
-            if (tokens.accept("start")) {
-                tokens.accept("with");
-                start = parseInteger();
-            } else if (tokens.accept("increment")) {
-                tokens.accept("by");
-                increment = parseInteger();
-            } else if (tokens.accept("cache")) {
-                parseInteger();
-            } else if (!tokens.accept("no") || !tokens.acceptAny("minvalue", "maxvalue", "cycle")) {
-                throw tokens.createUnsupported("this option of an identity column");
+        if (!tokens.isAt("(")) {
+            return new SchemaSyntax.IdentityClause(kind, 1, 1);
+        }
+        SchemaSyntax.SequenceOptions options = tokens.parseParenthesized(this::parseSequenceOptions);
+        if (options.type() != null
+                || options.ownedBy() != null
+                || options.parameters().containsKey(SequenceParameter.RESTART)
+                || options.getValue(SequenceParameter.MINVALUE, 1, 1) != 1
+                || options.getValue(SequenceParameter.MAXVALUE, Long.MAX_VALUE, Long.MAX_VALUE) != Long.MAX_VALUE) {
+            throw tokens.createUnsupported("this option of an identity column");
+        }
+        return new SchemaSyntax.IdentityClause(
+                kind,
+                options.getValue(SequenceParameter.START, 1, 1),
+                options.getValue(SequenceParameter.INCREMENT, 1, 1),
+                options.sequenceName());
+    }
+
+    Identity.Kind parseKind() {
+        if (tokens.accept("always")) {
+            return Identity.Kind.ALWAYS;
+        }
+        tokens.expect("by", "default");
+        return Identity.Kind.BY_DEFAULT;
+    }
+
+    SchemaSyntax.SequenceOptions parseSequenceOptions() {
+        SqlType type = null;
+        QualifiedName ownedBy = null;
+        QualifiedName sequenceName = null;
+        Map<SequenceParameter, OptionalLong> parameters = new EnumMap<>(SequenceParameter.class);
+        while (!tokens.isAt(")") && !tokens.isAtStatementEnd()) {
+            tokens.rejectFeature("a sequence with CYCLE", "cycle");
+            if (tokens.accept("as")) {
+                type = new TypeParser(tokens).parseType();
+            } else if (tokens.accept("owned", "by")) {
+                ownedBy = tokens.parseQualifiedName();
+            } else if (tokens.accept("sequence", "name")) {
+                sequenceName = tokens.parseQualifiedName();
+            } else if (!tokens.accept("no", "cycle")) {
+                parseParameter(parameters);
             }
         }
-        return new SchemaSyntax.IdentityClause(kind, start, increment);
+        return new SchemaSyntax.SequenceOptions(type, parameters, ownedBy, sequenceName);
+    }
+
+    private void parseParameter(Map<SequenceParameter, OptionalLong> parameters) {
+        boolean isDefault = (tokens.isAt("no", "minvalue") || tokens.isAt("no", "maxvalue")) && tokens.accept("no");
+        for (SequenceParameter parameter : SequenceParameter.values()) {
+            if (!parameters.containsKey(parameter)
+                    && tokens.accept(parameter.name().toLowerCase(Locale.ROOT))) {
+                boolean hasPreposition = tokens.accept(parameter == SequenceParameter.INCREMENT ? "by" : "with");
+                isDefault |= parameter == SequenceParameter.RESTART
+                        && !hasPreposition
+                        && (tokens.isAtStatementEnd() || tokens.peek().isLabel());
+                parameters.put(parameter, isDefault ? OptionalLong.empty() : OptionalLong.of(parseInteger()));
+                return;
+            }
+        }
+        throw tokens.createSyntaxError();
     }
 
     /** Parses the text after RESTART. Returns null if it names no value. */

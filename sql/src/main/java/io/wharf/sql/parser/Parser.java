@@ -26,6 +26,8 @@ public final class Parser {
             Keywords.splitWords("call cluster do import listen load notify reassign refresh security");
     private static final Set<String> IGNORED_EXPLAIN_OPTIONS =
             Set.of("verbose", "costs", "settings", "buffers", "wal", "timing", "summary", "memory");
+    private static final Set<String> KEYWORD_OPERATORS =
+            Keywords.splitWords("all and any at between collate ilike in is isnull like not notnull or similar some");
     private static final Set<String> FALSE_WORDS = Set.of("false", "off", "0");
 
     private final TokenStream tokens;
@@ -84,6 +86,19 @@ public final class Parser {
     /** Parses the expression of a stored definition. */
     public static ExpressionSyntax parseExpression(String sql) {
         return parseWhole(sql, parser -> parser.queries.getExpressionParser().parseExpression());
+    }
+
+    /** Returns whether the expression {@code sql} has an operator such as AND or AT TIME ZONE outside all parentheses. */
+    public static boolean hasOuterKeywordOperator(String sql) {
+        TokenStream tokens = new TokenStream(sql);
+        for (int depth = 0; tokens.peek().kind() != TokenKind.END; ) {
+            Token token = tokens.next();
+            depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+            if (depth == 0 && token.matchesAny(KEYWORD_OPERATORS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static SqlType parseType(String sql) {

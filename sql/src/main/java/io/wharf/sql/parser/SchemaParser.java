@@ -62,6 +62,9 @@ final class SchemaParser {
         if (!unlogged && tokens.accept("view")) {
             return parseView(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, false), orReplace);
         }
+        if (!orReplace && tokens.accept("sequence")) {
+            return parseSequence(temporary);
+        }
         if (orReplace || !tokens.accept("table")) {
             throw createUnknownObjectError("CREATE");
         }
@@ -73,6 +76,13 @@ final class SchemaParser {
                     SqlState.INVALID_TABLE_DEFINITION, "only temporary relations may be created in temporary schemas");
         }
         return parseTable(table);
+    }
+
+    private StatementSyntax parseSequence(boolean temporary) {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        SchemaSyntax.NewRelation sequence =
+                new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists);
+        return new SchemaSyntax.CreateSequence(sequence, new IdentityParser(tokens).parseSequenceOptions());
     }
 
     private WharfException createUnknownObjectError(String verb) {
@@ -172,6 +182,8 @@ final class SchemaParser {
             return ObjectKind.TABLE;
         } else if (tokens.accept("view")) {
             return ObjectKind.VIEW;
+        } else if (tokens.accept("sequence")) {
+            return ObjectKind.SEQUENCE;
         }
         throw createUnknownObjectError(verb);
     }
@@ -185,8 +197,15 @@ final class SchemaParser {
         }
         ObjectKind kind = parseRelationKind("ALTER");
         boolean ifExists = tokens.accept("if", "exists");
+        QualifiedName name = queries.getFromParser().parseTableName();
         return new SchemaSyntax.Alter(
-                kind, queries.getFromParser().parseTableName(), ifExists, elements.parseAlterations());
+                kind,
+                name,
+                ifExists,
+                kind == ObjectKind.SEQUENCE && !tokens.isAt("rename") && !tokens.isAt("set")
+                        ? List.of(
+                                new SchemaSyntax.SetSequenceOptions(new IdentityParser(tokens).parseSequenceOptions()))
+                        : elements.parseAlterations());
     }
 
     private Command.Utility parseDatabaseSetting(String name) {

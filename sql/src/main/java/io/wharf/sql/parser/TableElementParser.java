@@ -243,10 +243,7 @@ final class TableElementParser {
     private SchemaSyntax.Alteration parseAlteration() {
         if (tokens.accept("add")) {
             if (!tokens.accept("column") && isAtTableConstraint()) {
-                if (parseTableConstraint() instanceof SchemaSyntax.Alteration constraint) {
-                    return constraint;
-                }
-                throw tokens.createUnsupported("adding a CHECK constraint to an existing table");
+                return (SchemaSyntax.Alteration) parseTableConstraint();
             }
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             return new SchemaSyntax.AddColumn(parseColumn(), ifNotExists);
@@ -272,6 +269,12 @@ final class TableElementParser {
             boolean hasAsciiCollation = tokens.accept("collate") && parseCollation(type);
             return new SchemaSyntax.SetType(
                     columnName, type, hasAsciiCollation, tokens.accept("using") ? expressions.parseExpression() : null);
+        } else if (tokens.accept("add", "generated")) {
+            return new SchemaSyntax.AddIdentity(columnName, new IdentityParser(tokens).parseIdentityClause());
+        } else if (tokens.accept("set", "generated")) {
+            return new SchemaSyntax.SetIdentityKind(columnName, new IdentityParser(tokens).parseKind());
+        } else if (tokens.accept("drop", "identity")) {
+            return new SchemaSyntax.DropIdentity(columnName, tokens.accept("if", "exists"));
         } else if (tokens.accept("set", "default")) {
             return new SchemaSyntax.SetDefault(columnName, parseDefault(expressions::parseExpression));
         } else if (tokens.accept("drop", "default")) {

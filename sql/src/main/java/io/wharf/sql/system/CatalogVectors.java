@@ -37,6 +37,11 @@ public final class CatalogVectors {
 
     /** Returns the name of the variant of the function {@code name} that fits the first subscript of its argument. */
     public static String selectFunction(String name, List<Expression> arguments) {
+        if (name.equals("array_subscript")
+                && !arguments.isEmpty()
+                && arguments.getFirst().type().kind() == TypeKind.NAME) {
+            return "wharf_name_subscript";
+        }
         return SUBSCRIPT_FUNCTIONS.contains(name)
                         && !arguments.isEmpty()
                         && isZeroBased(arguments.getFirst().type())

@@ -6,8 +6,11 @@ import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.binder.ViewTexts;
+import io.wharf.sql.parser.SequenceReferences;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,13 @@ final class DependencyRows {
         addRow(getRelationAddress(relation), getSchemaAddress(relation), NORMAL);
         switch (relation) {
             case ViewDefinition view -> addView(view);
+            case SequenceDefinition sequence -> {
+                if (sequence.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId)) {
+                    catalog.findRelation(tableId)
+                            .ifPresent(table ->
+                                    addRow(getRelationAddress(sequence), getColumnAddress(table, columnId), AUTOMATIC));
+                }
+            }
             case TableDefinition table -> {
                 table.columns().forEach(column -> addColumn(table, column));
                 table.checks().forEach(check -> addCheck(table, check));
@@ -60,6 +70,9 @@ final class DependencyRows {
                     .toList();
             catalog.findRelation(sourceId).ifPresent(source -> {
                 columnIds.forEach(id -> addRow(rule, getColumnAddress(source, id), NORMAL));
+                if (source instanceof TableDefinition table && ViewTexts.dependsOnPrimaryKey(view, table, catalog)) {
+                    addRow(rule, new ObjectAddress("pg_constraint", oids.getPrimaryKeyOid(table), 0), NORMAL);
+                }
                 if (columnIds.isEmpty()) {
                     addRow(rule, getRelationAddress(source), NORMAL);
                 }
@@ -78,13 +91,18 @@ final class DependencyRows {
             addRow(getDefaultAddress(table, column), address, AUTOMATIC);
         }
         if (identity != null) {
-            ObjectAddress sequence = new ObjectAddress("pg_class", oids.getSequenceOid(table, column), 0);
-            addRow(sequence, getSchemaAddress(table), NORMAL);
-            addRow(sequence, address, isSerial ? AUTOMATIC : INTERNAL);
+            SequenceDefinition sequence = RelationIndex.of(catalog).getSequence(table, identity);
+            addRow(getRelationAddress(sequence), getSchemaAddress(table), NORMAL);
+            addRow(getRelationAddress(sequence), address, isSerial ? AUTOMATIC : INTERNAL);
             if (isSerial) {
-                addRow(getDefaultAddress(table, column), sequence, NORMAL);
+                addRow(getDefaultAddress(table, column), getRelationAddress(sequence), NORMAL);
             }
         }
+        SequenceReferences.listIds(column)
+                .forEach(id -> RelationIndex.of(catalog)
+                        .findSequence(id)
+                        .ifPresent(sequence ->
+                                addRow(getDefaultAddress(table, column), getRelationAddress(sequence), NORMAL)));
     }
 
     private void addCheck(TableDefinition table, CheckConstraint check) {

@@ -1,10 +1,12 @@
 package io.wharf.sql.system;
 
+import com.google.common.collect.Iterables;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import java.nio.charset.StandardCharsets;
@@ -15,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns OIDs. Each is a hash of the object's permanent identity, so it is the same on every node and survives a
@@ -28,27 +32,26 @@ public final class ObjectIdentifiers {
             Map.of(SystemCatalog.CATALOG_SCHEMA, 11L, "public", 2200L, SystemCatalog.INFORMATION_SCHEMA, 13_000L);
 
     /** Clients compare {@code classoid} and {@code classid} with these numbers. */
-    private static final Map<String, Long> FIXED_TABLE_OIDS = Map.of(
-            "pg_type",
-            1247L,
-            "pg_attribute",
-            1249L,
-            "pg_proc",
-            1255L,
-            "pg_class",
-            1259L,
-            "pg_database",
-            1262L,
-            "pg_attrdef",
-            2604L,
-            "pg_constraint",
-            2606L,
-            "pg_index",
-            2610L,
-            "pg_namespace",
-            2615L,
-            "pg_rewrite",
-            2618L);
+    private static final Map<String, Long> FIXED_TABLE_OIDS = Map.ofEntries(
+            Map.entry("pg_default_acl", 826L),
+            Map.entry("pg_type", 1247L),
+            Map.entry("pg_attribute", 1249L),
+            Map.entry("pg_proc", 1255L),
+            Map.entry("pg_class", 1259L),
+            Map.entry("pg_database", 1262L),
+            Map.entry("pg_am", 2601L),
+            Map.entry("pg_attrdef", 2604L),
+            Map.entry("pg_constraint", 2606L),
+            Map.entry("pg_index", 2610L),
+            Map.entry("pg_namespace", 2615L),
+            Map.entry("pg_rewrite", 2618L),
+            Map.entry("pg_extension", 3079L),
+            Map.entry("pg_collation", 3456L));
+
+    /** System relations get their OIDs first, so those do not depend on the catalog. */
+    private static final Map<Long, Long> SYSTEM_OIDS_BY_ID = SystemCatalog.getRelations().stream()
+            .collect(Collectors.toMap(
+                    RelationDefinition::id, new ObjectIdentifiers(SchemaCatalog.WITHOUT_SCHEMAS)::getRelationOid));
 
     private final Map<String, Long> oidsByKey = new HashMap<>();
     private final Set<Long> usedOids = new HashSet<>();
@@ -61,6 +64,15 @@ public final class ObjectIdentifiers {
         relations.forEach(this::getRelationOid);
         relations.forEach(this::getPrimaryIndexOid);
         relations.forEach(this::getPrimaryKeyOid);
+        for (TableDefinition table : Iterables.filter(relations, TableDefinition.class)) {
+            table.identities()
+                    .forEach(identity -> getRelationOid(SequenceDefinition.describeIdentity(table, identity, "")));
+        }
+    }
+
+    /** Returns null unless {@code relation} is a system relation. */
+    public static @Nullable Long findSystemOid(RelationDefinition relation) {
+        return SystemCatalog.isSystemSchema(relation.schemaName()) ? SYSTEM_OIDS_BY_ID.get(relation.id()) : null;
     }
 
     /** Returns the OID of the role or database {@code name}. */
@@ -87,9 +99,9 @@ public final class ObjectIdentifiers {
         return fixedOid != null ? fixedOid : getPartOid(relation, "relation");
     }
 
-    /** Returns the OID of the index or sequence {@code name} in {@code schemaName}. */
-    public Optional<Long> findIndexOrSequence(String schemaName, String name) {
-        SequenceNames sequenceNames = new SequenceNames(relations);
+    /** Returns the OID of the index {@code name} in {@code schemaName}. */
+    public Optional<Long> findIndex(String schemaName, String name) {
+
         for (RelationDefinition relation : relations) {
             if (relation instanceof TableDefinition table && table.schemaName().equals(schemaName)) {
                 if (!table.primaryKey().isEmpty() && table.getPrimaryKeyName().equals(name)) {
@@ -98,12 +110,6 @@ public final class ObjectIdentifiers {
                 for (IndexDefinition index : table.indexes()) {
                     if (index.name().equals(name)) {
                         return Optional.of(getIndexOid(table, index));
-                    }
-                }
-                for (ColumnDefinition column : table.columns()) {
-                    if (table.findIdentity(column).isPresent()
-                            && sequenceNames.getName(table, column).equals(name)) {
-                        return Optional.of(getSequenceOid(table, column));
                     }
                 }
             }
@@ -148,10 +154,6 @@ public final class ObjectIdentifiers {
 
     long getDefaultOid(TableDefinition table, ColumnDefinition column) {
         return getPartOid(table, "default " + column.id());
-    }
-
-    long getSequenceOid(TableDefinition table, ColumnDefinition column) {
-        return getPartOid(table, "sequence " + column.id());
     }
 
     long getRuleOid(ViewDefinition view) {

@@ -6,11 +6,13 @@ import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.parser.SequenceReferences;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,16 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** The rows that describe schemas, relations, columns and constraints. A primary key appears as an index. */
 final class SchemaRows {
     private static final long HEAP_METHOD_OID = 2;
-    private static final List<ColumnDefinition> SEQUENCE_COLUMNS = List.of(
-            new ColumnDefinition(1, "last_value", SqlType.BIGINT, true),
-            new ColumnDefinition(2, "log_cnt", SqlType.BIGINT, true),
-            new ColumnDefinition(3, "is_called", SqlType.BOOLEAN, true));
 
     private final SchemaCatalog catalog;
     private final List<String> searchPath;
     private final ClusterInformation cluster;
     private final ObjectIdentifiers oids;
-    private final SequenceNames sequenceNames;
+    private final RelationIndex relations;
+    private final Map<SequenceDefinition.OwningColumn, String> sequenceNamesByColumn = new HashMap<>();
     private final Map<String, List<Map<String, Object>>> rowsByTable = new HashMap<>();
 
     SchemaRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
@@ -42,7 +41,7 @@ final class SchemaRows {
         this.searchPath = searchPath;
         this.cluster = cluster;
         this.oids = new ObjectIdentifiers(catalog);
-        this.sequenceNames = new SequenceNames(oids.getRelations());
+        this.relations = RelationIndex.of(catalog);
         Stream.concat(
                         Stream.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA),
                         catalog.getSchemaNames().stream().sorted())
@@ -54,7 +53,22 @@ final class SchemaRows {
                                         Map.of("oid", ObjectIdentifiers.getSchemaOid(name), "nspname", name)),
                                 "nspowner",
                                 "nspacl"));
-        oids.getRelations().stream()
+        if (catalog.getSchemaNames().contains("public")) {
+            addRow(
+                    "pg_description",
+                    Map.of(
+                            "objoid",
+                            ObjectIdentifiers.getSchemaOid("public"),
+                            "classoid",
+                            oids.getSystemTableOid("pg_namespace"),
+                            "objsubid",
+                            0,
+                            "description",
+                            "standard public schema"));
+        }
+        Stream.concat(
+                        relations.getSequences().stream(),
+                        oids.getRelations().stream().filter(relation -> !(relation instanceof SequenceDefinition)))
                 .filter(relation -> isListed(relation.schemaName()))
                 .forEach(this::addRelation);
     }
@@ -86,7 +100,9 @@ final class SchemaRows {
     }
 
     private boolean isVisible(RelationDefinition relation) {
-        return SystemCatalog.searchRelation(catalog, searchPath, relation.name())
+        return (relation instanceof SequenceDefinition
+                        ? relations.findByName(searchPath, relation.name())
+                        : SystemCatalog.searchRelation(catalog, searchPath, relation.name()))
                 .filter(found -> found.id() == relation.id())
                 .isPresent();
     }
@@ -194,9 +210,9 @@ final class SchemaRows {
                         "attndims",
                         type.elementType() == null ? 0 : 1,
                         "attstorage",
-                        length > 0 ? "p" : type.kind() == TypeKind.NUMERIC ? "m" : "x",
+                        TypeRows.getStorage(type),
                         "attcollation",
-                        TypeRows.getCollationOid(type)));
+                        column.hasAsciiCollation() ? TypeRows.C_COLLATION_OID : TypeRows.getCollationOid(type)));
     }
 
     private void addRelation(RelationDefinition relation) {
@@ -215,8 +231,9 @@ final class SchemaRows {
                                 "description",
                                 text)));
         switch (relation) {
+            case SequenceDefinition sequence -> addSequence(sequence, oid);
             case ViewDefinition view -> {
-                addClass(view, oid, view.name(), view.columns(), Map.of("definition", " " + view.querySql() + ";"))
+                addClass(view, oid, view.name(), view.columns(), Map.of())
                         .putAll(Map.of("relkind", "v", "relhasrules", true));
                 addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid));
             }
@@ -242,7 +259,6 @@ final class SchemaRows {
                                 !table.listIndexNames().isEmpty()));
                 for (ColumnDefinition column : table.columns()) {
                     addColumnConstraints(table, column);
-                    table.findIdentity(column).ifPresent(identity -> addSequence(table, column, identity));
                 }
                 table.checks().forEach(check -> addCheck(table, check));
                 table.indexes().forEach(index -> addSecondaryIndex(table, index));
@@ -255,45 +271,61 @@ final class SchemaRows {
 
     private List<String> listSequenceNames(TableDefinition table) {
         return table.columns().stream()
-                .map(column -> table.findIdentity(column).isPresent()
-                        ? qualifyName(table, sequenceNames.getName(table, column))
-                        : "")
+                .map(column -> sequenceNamesByColumn.getOrDefault(
+                        new SequenceDefinition.OwningColumn(table.id(), column.id()), ""))
                 .toList();
     }
 
-    private void addSequence(TableDefinition table, ColumnDefinition column, Identity identity) {
-        long oid = oids.getSequenceOid(table, column);
-        addClass(table, oid, sequenceNames.getName(table, column), SEQUENCE_COLUMNS, Map.of())
-                .put("relkind", "S");
-        long maxValue =
-                Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * column.type().kind().getStorageLength());
+    private void addSequence(SequenceDefinition sequence, long oid) {
+        addClass(sequence, oid, sequence.name(), sequence.columns(), Map.of()).put("relkind", "S");
+        SequenceDefinition.Options options = sequence.options();
         addRow(
                 "pg_sequence",
                 Map.of(
                         "seqrelid",
                         oid,
                         "seqtypid",
-                        column.type().getOid(),
+                        options.type().getOid(),
                         "seqstart",
-                        identity.start(),
+                        options.start(),
                         "seqincrement",
-                        identity.increment(),
+                        options.increment(),
                         "seqmax",
-                        identity.increment() > 0 ? maxValue : Math.max(-1, identity.start()),
+                        options.maxValue(),
                         "seqmin",
-                        identity.increment() > 0 ? Math.min(1, identity.start()) : -maxValue - 1));
+                        options.minValue()));
+        if (sequence.owningColumn() != null) {
+            sequenceNamesByColumn.put(sequence.owningColumn(), qualifyName(sequence, sequence.name()));
+        }
+    }
+
+    /** Clients recognize a serial column by this spelling of the argument of {@code nextval}. */
+    private String formatRegclass(SequenceDefinition sequence) {
+        return "'" + getDisplayName(sequence, sequence.name()).replace("'", "''") + "'::regclass";
+    }
+
+    private @Nullable String formatDefault(TableDefinition table, ColumnDefinition column) {
+        if (column.defaultSql() != null) {
+            return SequenceReferences.replaceArguments(
+                    parenthesizeDefault(column.defaultSql()),
+                    reference -> Optional.ofNullable(SequenceReferences.findId(reference))
+                            .flatMap(relations::findSequence)
+                            .map(this::formatRegclass)
+                            .orElse(null));
+        }
+        return table.findIdentity(column)
+                .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
+                .map(identity -> "nextval(" + formatRegclass(relations.getSequence(table, identity)) + ")")
+                .orElse(null);
+    }
+
+    /** PostgreSQL's CREATE TABLE accepts the operators that are keywords only in parentheses. */
+    private static String parenthesizeDefault(String sql) {
+        return Parser.hasOuterKeywordOperator(sql) ? "(" + sql + ")" : sql;
     }
 
     private void addColumnConstraints(TableDefinition table, ColumnDefinition column) {
-        boolean isSerial = table.findIdentity(column)
-                .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
-                .isPresent();
-        // Clients recognize a serial column by this spelling of its default.
-        String defaultSql = isSerial
-                ? "nextval('"
-                        + getDisplayName(table, sequenceNames.getName(table, column))
-                                .replace("'", "''") + "'::regclass)"
-                : column.defaultSql();
+        String defaultSql = formatDefault(table, column);
         if (defaultSql != null) {
             String typeName =
                     column.type().toString().replaceFirst("\\(.*\\)", "").replaceFirst("^character$", "bpchar");

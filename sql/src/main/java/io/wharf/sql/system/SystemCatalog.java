@@ -39,8 +39,12 @@ public final class SystemCatalog {
     public static final Map<String, Long> INDEX_METHOD_OIDS =
             Map.of("btree", 403L, "hash", 405L, "gist", 783L, "gin", 2742L, "brin", 3580L, "spgist", 4000L);
 
-    /** A function that stands for {@code body}, a query with one output, in which {@code $1} is the first argument. */
-    public record Macro(List<SqlType> parameterTypes, QuerySyntax body) {}
+    /** A function that stands for {@code body}, a query in which {@code $1} is the first argument. */
+    public record Macro(List<SqlType> parameterTypes, QuerySyntax body) {
+        boolean returnsTable() {
+            return ((QuerySyntax.Select) body.body()).items().size() > 1;
+        }
+    }
 
     /** These hold the grants of all roles, for functions such as {@code has_table_privilege}. */
     private static final Set<String> INTERNAL_RELATION_NAMES =
@@ -177,6 +181,11 @@ public final class SystemCatalog {
     }
 
     public static Optional<Macro> findMacro(String name, int argumentCount) {
-        return Optional.ofNullable(MACROS.get(name + "/" + argumentCount));
+        return Optional.ofNullable(MACROS.get(name + "/" + argumentCount)).filter(macro -> !macro.returnsTable());
+    }
+
+    /** Returns a macro with several outputs, which only a FROM clause can call. */
+    public static Optional<Macro> findTableMacro(String name, int argumentCount) {
+        return Optional.ofNullable(MACROS.get(name + "/" + argumentCount)).filter(Macro::returnsTable);
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.system;
 
+import com.google.common.collect.ImmutableMap;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
@@ -75,7 +76,16 @@ public final class SystemRows {
             return schemaRows.listRows(tableName);
         }
         return switch (tableName) {
-            case "pg_type" -> TypeRows.listRows();
+            case "pg_type" -> {
+                long ownerOid = ObjectIdentifiers.hashName(
+                        cluster.getSchemaOwnership(SystemCatalog.CATALOG_SCHEMA).ownerName());
+                yield TypeRows.listRows().stream()
+                        .<Map<String, Object>>map(row -> ImmutableMap.<String, Object>builder()
+                                .putAll(row)
+                                .put("typowner", ownerOid)
+                                .buildOrThrow())
+                        .toList();
+            }
             case "pg_proc" ->
                 Procedures.getProceduresByOid().entrySet().stream()
                         .map(entry -> describeProcedure(entry.getKey(), entry.getValue()))

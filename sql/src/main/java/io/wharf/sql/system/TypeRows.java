@@ -14,7 +14,7 @@ import java.util.Objects;
 /** The rows of {@code pg_type}. */
 final class TypeRows {
     private static final long DEFAULT_COLLATION_OID = 100;
-    private static final long C_COLLATION_OID = 950;
+    static final long C_COLLATION_OID = 950;
     private static final Map<String, String> FUNCTION_SUFFIXES =
             Map.of("typinput", "in", "typoutput", "out", "typreceive", "recv", "typsend", "send");
 
@@ -26,6 +26,10 @@ final class TypeRows {
             case NAME -> C_COLLATION_OID;
             default -> 0;
         };
+    }
+
+    static String getStorage(SqlType type) {
+        return type.kind().getStorageLength() > 0 ? "p" : type.kind() == TypeKind.NUMERIC ? "m" : "x";
     }
 
     static List<Map<String, Object>> listRows() {
@@ -69,6 +73,7 @@ final class TypeRows {
         row.put("typlen", type.kind().getStorageLength());
         row.put("typcategory", getCategory(type.kind()));
         row.put("typelem", type.elementType() == null ? 0 : type.elementType().getClientOid());
+        row.put("typstorage", getStorage(type));
         row.put("typcollation", getCollationOid(type));
         FUNCTION_SUFFIXES.forEach(
                 (column, suffix) -> row.put(column, Procedures.getConversionOid(functionPrefix, suffix)));

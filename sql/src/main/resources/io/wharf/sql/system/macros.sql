@@ -13,7 +13,7 @@ PREPARE pg_is_in_recovery AS SELECT false;
 
 PREPARE pg_get_expr (text, oid) AS SELECT $1;
 PREPARE pg_get_expr (text, oid, bool) AS SELECT $1;
-PREPARE pg_get_viewdef (oid) AS SELECT definition FROM wharf_objects o JOIN pg_rewrite ON ev_class = o.oid WHERE o.oid = $1;
+PREPARE pg_get_viewdef (oid) AS SELECT wharf_get_view_text($1);
 PREPARE pg_get_viewdef (oid, bool) AS SELECT pg_get_viewdef($1);
 PREPARE pg_get_constraintdef (oid) AS SELECT definition FROM wharf_objects WHERE oid = $1;
 PREPARE pg_get_constraintdef (oid, bool) AS SELECT pg_get_constraintdef($1);
@@ -36,7 +36,12 @@ FROM wharf_objects WHERE oid = $1;
 
 PREPARE col_description (oid, int) AS SELECT description FROM pg_description WHERE objoid = $1 AND objsubid = $2;
 PREPARE obj_description (oid) AS SELECT col_description($1, 0);
-PREPARE obj_description (oid, name) AS SELECT CASE WHEN $2 = 'pg_class' THEN col_description($1, 0) END;
+PREPARE obj_description (oid, name) AS
+SELECT description FROM pg_description JOIN pg_class c ON c.oid = classoid WHERE objoid = $1 AND objsubid = 0 AND relname = $2;
+PREPARE pg_get_sequence_data (oid) AS SELECT s[1] AS last_value, s[2] = 1 AS is_called FROM wharf_inspect_sequence($1) s;
+PREPARE pg_sequence_last_value (oid) AS SELECT last_value FROM pg_get_sequence_data($1) WHERE is_called;
+PREPARE pg_options_to_table (text[]) AS
+SELECT split_part(o, '=', 1) AS option_name, substring(o, '=(.*)') AS option_value FROM unnest($1) o;
 PREPARE pg_table_size (oid) AS SELECT size_bytes FROM wharf_objects WHERE oid = $1;
 PREPARE pg_relation_size (oid) AS SELECT pg_table_size($1);
 PREPARE pg_indexes_size (oid) AS
@@ -48,6 +53,12 @@ SELECT wharf_compute_database_size(coalesce((SELECT datname::text FROM pg_databa
 -- Privileges. A role, schema or database is given by its name or its oid, and privileges as a list with commas.
 PREPARE wharf_get_role (text) AS
 SELECT coalesce((SELECT oid FROM pg_roles WHERE rolname = $1), substring($1, '^\d+$')::oid, wharf_reject_name('role', $1));
+PREPARE acldefault ("char", oid) AS
+SELECT array_remove(ARRAY['=' || public_letters || '/' || owner_name, owner_name || '=' || owner_letters || '/' || owner_name], NULL)
+FROM (SELECT oid, wharf_quote_grantee(rolname) AS owner_name FROM pg_roles) roles,
+     (VALUES ('r', 'arwdD', NULL), ('s', 'rwU', NULL), ('n', 'UC', NULL), ('d', 'CTc', 'Tc'), ('f', 'X', 'X'), ('T', 'U', 'U'))
+         kinds (kind, owner_letters, public_letters)
+WHERE kind = $1::text AND oid = $2;
 PREPARE wharf_get_grantee (text) AS SELECT CASE WHEN $1 = 'public' THEN 0::oid ELSE wharf_get_role(nullif($1, 'public')) END;
 -- An unknown name is an error, and an unknown oid is NULL.
 PREPARE wharf_reject_object (text, text) AS SELECT CASE WHEN $2 !~ '^\d+$' THEN wharf_reject_name($1, $2) END;
@@ -63,7 +74,7 @@ SELECT CASE WHEN num_nulls($1, $3, $4) = 0 THEN wharf_is_superuser($1) OR EXISTS
         OR is_owner AND NOT $4 <@ '{SELECT,INSERT,UPDATE,DELETE,TRUNCATE,USAGE,CREATE,CONNECT,TEMPORARY}'::text[])) END;
 PREPARE wharf_has_class_privilege (text, oid, text, text) AS
 SELECT CASE WHEN $2 IN (SELECT oid FROM pg_class)
-            THEN wharf_has_privilege(wharf_get_grantee($1), 'table', $2, wharf_parse_privileges($3, $4)) END;
+            THEN wharf_has_privilege(wharf_get_grantee($1), replace($3, 'column', 'table'), $2, wharf_parse_privileges($3, $4)) END;
 -- Only superusers have the rights of PostgreSQL's predefined roles.
 PREPARE wharf_has_role (oid, oid, text[]) AS
 SELECT CASE WHEN num_nulls($1, $2, $3) = 0 THEN wharf_is_superuser($1)

@@ -10,14 +10,15 @@ CREATE TABLE pg_class (
     relchecks smallint DEFAULT 0, relhasrules bool DEFAULT false, relhastriggers bool DEFAULT false,
     relhassubclass bool DEFAULT false, relrowsecurity bool DEFAULT false, relforcerowsecurity bool DEFAULT false,
     relispopulated bool DEFAULT true, relreplident "char" DEFAULT 'n', relispartition bool DEFAULT false,
-    relacl text[], reloptions text[], relpartbound text);
+    relacl text[], reloptions text[], relpartbound text, relallfrozen int DEFAULT 0, relfrozenxid oid DEFAULT 0,
+    relminmxid oid DEFAULT 0);
 CREATE TABLE pg_attribute (
     attrelid oid, attname name, atttypid oid DEFAULT 0, attlen smallint DEFAULT -1, attnum smallint,
     atttypmod int DEFAULT -1, attndims smallint DEFAULT 0, attstorage "char" DEFAULT 'p', attcompression "char" DEFAULT '',
     attnotnull bool DEFAULT false, atthasdef bool DEFAULT false, atthasmissing bool DEFAULT false,
     attidentity "char" DEFAULT '', attgenerated "char" DEFAULT '', attisdropped bool DEFAULT false,
     attislocal bool DEFAULT true, attinhcount smallint DEFAULT 0, attcollation oid, attstattarget smallint,
-    attacl text[], attoptions text[], attfdwoptions text[]);
+    attacl text[], attoptions text[], attfdwoptions text[], attalign "char" DEFAULT 'i', attmissingval text[]);
 CREATE TABLE pg_description (objoid oid, classoid oid, objsubid int, description text);
 CREATE TABLE pg_attrdef (oid oid, adrelid oid, adnum smallint, adbin text);
 CREATE TABLE pg_index (
@@ -39,11 +40,11 @@ CREATE TABLE pg_type (
     typrelid oid DEFAULT 0, typelem oid DEFAULT 0, typarray oid DEFAULT 0,
     typinput oid DEFAULT 0, typoutput oid DEFAULT 0, typreceive oid DEFAULT 0, typsend oid DEFAULT 0,
     typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int DEFAULT -1, typndims int DEFAULT 0,
-    typcollation oid DEFAULT 0, typdefault text, typacl text[]);
+    typcollation oid DEFAULT 0, typdefault text, typacl text[], typstorage "char" DEFAULT 'p');
 CREATE TABLE pg_proc (
     oid oid, proname name, pronamespace oid DEFAULT 11, proowner oid DEFAULT 0, prokind "char", proretset bool,
     pronargs smallint, prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes "char"[], proargnames text[],
-    prosrc text);
+    prosrc text, prolang oid DEFAULT 12, proacl text[]);
 CREATE TABLE pg_depend (
     classid oid, objid oid, objsubid int, refclassid oid, refobjid oid, refobjsubid int, deptype "char");
 CREATE TABLE pg_rewrite (
@@ -61,10 +62,10 @@ CREATE TABLE wharf_objects (
 
 -- Supplied through ClusterInformation.listRows.
 CREATE TABLE pg_database (
-    oid oid, datname name, datdba oid, encoding int DEFAULT 6, datlocprovider "char" DEFAULT 'c',
+    oid oid, datname name, datdba oid, encoding int DEFAULT 6, datlocprovider "char" DEFAULT 'b',
     datistemplate bool DEFAULT false, datallowconn bool DEFAULT true, datconnlimit int DEFAULT -1,
-    dattablespace oid DEFAULT 1663, datcollate text DEFAULT 'C', datctype text DEFAULT 'C', datlocale text,
-    daticurules text, datacl text[]);
+    dattablespace oid DEFAULT 1663, datcollate text DEFAULT 'C', datctype text DEFAULT 'C', datlocale text DEFAULT 'C.UTF-8',
+    daticurules text, datacl text[], datfrozenxid oid DEFAULT 0, datminmxid oid DEFAULT 0, datcollversion text);
 CREATE TABLE pg_roles (
     rolname name, rolsuper bool, rolinherit bool DEFAULT true, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
     rolreplication bool DEFAULT false, rolconnlimit int DEFAULT -1, rolpassword text DEFAULT '********',
@@ -119,19 +120,55 @@ CREATE TABLE wharf_index_storage (
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_available_extensions (name name, default_version text, installed_version text, comment text);
 CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
-CREATE TABLE pg_extension (oid oid, extname name, extowner oid, extnamespace oid, extversion text);
+CREATE TABLE pg_extension (
+    oid oid, extname name, extowner oid, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[],
+    extcondition text[]);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
 CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
-CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool);
-CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts smallint, partattrs smallint[]);
+CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool, opcowner oid);
+CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts smallint, partattrs smallint[], partclass oid[]);
 CREATE TABLE pg_policy (
     oid oid, polname name, polrelid oid, polcmd "char", polpermissive bool, polroles oid[], polqual text,
     polwithcheck text);
-CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool);
+CREATE TABLE pg_publication (
+    oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
+    pubtruncate bool, pubviaroot bool, pubgencols "char");
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
 CREATE TABLE pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
 CREATE TABLE pg_statistic_ext (
     oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxkeys smallint[], stxstattarget smallint,
     stxkind "char"[]);
-CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgname name, tgenabled "char", tgisinternal bool, tgconstraint oid);
+CREATE TABLE pg_trigger (oid oid, tgrelid oid, tgname name, tgenabled "char", tgisinternal bool, tgconstraint oid, tgparentid oid);
+CREATE TABLE pg_amop (oid oid, amopfamily oid);
+CREATE TABLE pg_amproc (oid oid, amprocfamily oid);
+CREATE TABLE pg_cast (oid oid, castsource oid, casttarget oid, castfunc oid, castcontext "char", castmethod "char");
+CREATE TABLE pg_conversion (oid oid, conname name, connamespace oid, conowner oid);
+CREATE TABLE pg_event_trigger (
+    oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled "char", evttags text[]);
+CREATE TABLE pg_foreign_data_wrapper (
+    oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl text[], fdwoptions text[]);
+CREATE TABLE pg_foreign_server (
+    oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl text[], srvoptions text[]);
+CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
+CREATE TABLE pg_init_privs (objoid oid, classoid oid, objsubid int, privtype "char", initprivs text[]);
+CREATE TABLE pg_language (
+    oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid,
+    lanvalidator oid, lanacl text[]);
+CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
+CREATE TABLE pg_operator (
+    oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprleft oid, oprright oid, oprcode oid);
+CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
+CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int, provider text, label text);
+CREATE TABLE pg_seclabel (objoid oid, classoid oid, objsubid int, provider text, label text);
+CREATE TABLE pg_shseclabel (objoid oid, classoid oid, provider text, label text);
+CREATE TABLE pg_subscription (
+    oid oid, subdbid oid, subname name, subowner oid, subenabled bool, subbinary bool, substream "char",
+    subtwophasestate "char", subdisableonerr bool, subpasswordrequired bool, subrunasowner bool, subfailover bool,
+    subconninfo text, subslotname name, subsynccommit text, subpublications text[], suborigin text);
+CREATE TABLE pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
+CREATE TABLE pg_ts_config (oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid);
+CREATE TABLE pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text);
+CREATE TABLE pg_ts_parser (
+    oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid);
+CREATE TABLE pg_ts_template (oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid);

@@ -1,10 +1,10 @@
 -- The system views. An unqualified name is in pg_catalog.
 CREATE VIEW pg_am AS
-SELECT * FROM (VALUES (2::oid, 'heap'::name, 't'::"char"), (403, 'btree', 'i'), (405, 'hash', 'i'),
+SELECT *, 0::oid AS amhandler FROM (VALUES (2::oid, 'heap'::name, 't'::"char"), (403, 'btree', 'i'), (405, 'hash', 'i'),
     (783, 'gist', 'i'), (2742, 'gin', 'i'), (3580, 'brin', 'i'), (4000, 'spgist', 'i')) methods (oid, amname, amtype);
 
 CREATE VIEW pg_collation AS
-SELECT oid, collname, 11::oid AS collnamespace
+SELECT oid, collname, 11::oid AS collnamespace, (SELECT min(typowner) FROM pg_type) AS collowner, -1 AS collencoding
 FROM (VALUES (100::oid, 'default'::name), (950, 'C'), (951, 'POSIX')) collations (oid, collname);
 
 CREATE VIEW pg_tablespace AS
@@ -31,6 +31,21 @@ SELECT nspname AS schemaname, t.relname AS tablename, i.relname AS indexname, NU
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid
 JOIN pg_namespace n ON n.oid = t.relnamespace;
 
+CREATE VIEW pg_sequences AS
+SELECT nspname AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner,
+       seqtypid::regtype AS data_type, seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
+       seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size, pg_sequence_last_value(c.oid) AS last_value
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
+CREATE VIEW information_schema.sequences AS
+SELECT current_database() AS sequence_catalog, nspname AS sequence_schema, relname AS sequence_name,
+       format_type(seqtypid, NULL)::varchar AS data_type, 8 * typlen AS numeric_precision, 2 AS numeric_precision_radix,
+       0 AS numeric_scale, seqstart::varchar AS start_value, seqmin::varchar AS minimum_value,
+       seqmax::varchar AS maximum_value, seqincrement::varchar AS increment, 'NO'::varchar AS cycle_option
+FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = relnamespace
+JOIN pg_type t ON t.oid = seqtypid
+WHERE c.oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'i') AND has_sequence_privilege(c.oid, 'SELECT, UPDATE, USAGE');
+
 CREATE VIEW wharf_group_usage AS
 SELECT group_name, count(*) AS node_count, sum(session_count) AS session_count,
        sum(statement_count)::bigint AS statement_count, sum(refusal_count)::bigint AS refusal_count,
@@ -42,7 +57,7 @@ CREATE VIEW wharf_effective_privileges AS
 SELECT member AS role_oid, object_type, object_oid, privilege_type, grantee = owner_name AS is_owner
 FROM wharf_all_privileges JOIN pg_roles r ON rolname = grantee JOIN wharf_effective_roles ON roleid = r.oid
 UNION ALL
-SELECT member, 'table', oid, NULL, true FROM pg_class JOIN wharf_effective_roles ON roleid = relowner WHERE relkind IN ('i', 'S')
+SELECT member, 'table', oid, NULL, true FROM pg_class JOIN wharf_effective_roles ON roleid = relowner WHERE relkind = 'i'
 UNION ALL
 SELECT 0::oid, object_type, object_oid, privilege_type, false FROM wharf_all_privileges WHERE grantee = 'PUBLIC'
 UNION ALL

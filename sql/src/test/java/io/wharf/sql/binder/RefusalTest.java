@@ -39,18 +39,15 @@ class RefusalTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            ALTER TABLE t ADD CHECK (a > 0) | CHECK
             CREATE TABLE u (a int REFERENCES t) | FOREIGN KEY
             CREATE TABLE u (a int, CONSTRAINT c FOREIGN KEY (a) REFERENCES t) | FOREIGN KEY
             CREATE TABLE u (a int PRIMARY KEY DEFERRABLE) | deferrable
             CREATE TABLE u (a int GENERATED ALWAYS AS (1) STORED) | generated
-            ALTER TABLE t ADD COLUMN z serial | serial
             CREATE TABLE u (a numeric(50, 2)) | numeric(50,2)
             CREATE TABLE u (a text COLLATE "en_US") | en_US
             CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning
             CREATE TEMP TABLE u (a int) ON COMMIT DELETE ROWS | ON COMMIT
             CREATE MATERIALIZED VIEW m AS SELECT 1 | MATERIALIZED VIEW
-            ALTER TABLE t ADD c float8 DEFAULT random() | not a constant
             CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf
             CREATE DATABASE d IS_TEMPLATE true | IS_TEMPLATE true

@@ -24,9 +24,13 @@ public final class AccessEncoding {
         switch (key) {
             case AccessKey.Schema schema -> builder.setSchemaName(schema.schemaName());
             case AccessKey.Relation relation -> builder.setRelationId(relation.relationId());
+            case AccessKey.ColumnSequence(long tableId, int columnId) ->
+                builder.getColumnSequenceBuilder().setTableId(tableId).setColumnId(columnId);
             case AccessKey.PolicyDecision _ -> builder.setPolicyDecision(true);
             case AccessKey.DefaultPrivileges defaults -> {
-                builder.getDefaultPrivilegesBuilder().setRoleId(defaults.roleId());
+                builder.getDefaultPrivilegesBuilder()
+                        .setRoleId(defaults.roleId())
+                        .setForSequences(defaults.forSequences());
                 Optional.ofNullable(defaults.schemaName())
                         .ifPresent(builder.getDefaultPrivilegesBuilder()::setSchemaName);
             }
@@ -41,8 +45,14 @@ public final class AccessEncoding {
             case DEFAULT_PRIVILEGES -> {
                 AccessKeyRecord.DefaultPrivileges defaults = key.getDefaultPrivileges();
                 yield new AccessKey.DefaultPrivileges(
-                        defaults.getRoleId(), defaults.hasSchemaName() ? defaults.getSchemaName() : null);
+                        defaults.getRoleId(),
+                        defaults.hasSchemaName() ? defaults.getSchemaName() : null,
+                        defaults.getForSequences());
             }
+            case COLUMN_SEQUENCE ->
+                new AccessKey.ColumnSequence(
+                        key.getColumnSequence().getTableId(),
+                        key.getColumnSequence().getColumnId());
             case POLICY_DECISION -> new AccessKey.PolicyDecision();
             case KIND_NOT_SET -> throw new WharfException(SqlState.DATA_CORRUPTED, "access key has an unknown kind");
         };

@@ -8,6 +8,7 @@ import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -62,6 +63,8 @@ public final class DefinitionEncoding {
         relation.columns().forEach(column -> builder.addColumns(encodeColumn(column)));
         switch (relation) {
             case TableDefinition table -> encodeTable(table, builder.getTableBuilder());
+            case SequenceDefinition sequence ->
+                SequenceEncoding.encodeSequence(sequence, builder.clearColumns().getSequenceBuilder());
             case ViewDefinition view ->
                 builder.getViewBuilder()
                         .setQuerySql(view.querySql())
@@ -73,6 +76,9 @@ public final class DefinitionEncoding {
     }
 
     public static RelationDefinition decodeRelation(RelationRecord relation) {
+        if (relation.hasSequence()) {
+            return SequenceEncoding.decodeSequence(relation);
+        }
         List<ColumnDefinition> columns = relation.getColumnsList().stream()
                 .map(DefinitionEncoding::decodeColumn)
                 .toList();
@@ -121,16 +127,19 @@ public final class DefinitionEncoding {
                         .setSql(check.sql())
                         .addAllColumnIds(check.columnIds()));
         table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
-        table.identities()
-                .forEach(identity -> builder.addIdentitiesBuilder()
-                        .setColumnId(identity.columnId())
-                        .setKind(identity.kind().name())
-                        .setCounterId(identity.counterId())
-                        .setStart(identity.start())
-                        .setRestart(identity.restart())
-                        .setIncrement(identity.increment())
-                        .setSourceTableId(identity.trusted() ? 0 : identity.sourceTableId())
-                        .setTrustedSourceTableId(identity.trusted() ? identity.sourceTableId() : 0));
+        table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));
+    }
+
+    private static void encodeIdentity(Identity identity, RelationRecord.Identity.Builder builder) {
+        Optional.ofNullable(identity.sequenceName()).ifPresent(builder::setSequenceName);
+        builder.setColumnId(identity.columnId())
+                .setKind(identity.kind().name())
+                .setCounterId(identity.counterId())
+                .setStart(identity.start())
+                .setRestart(identity.restart())
+                .setIncrement(identity.increment())
+                .setSourceTableId(identity.trusted() ? 0 : identity.sourceTableId())
+                .setTrustedSourceTableId(identity.trusted() ? identity.sourceTableId() : 0);
     }
 
     private static void encodeIndex(IndexDefinition index, RelationRecord.Index.Builder builder) {
@@ -180,7 +189,8 @@ public final class DefinitionEncoding {
                 identity.getRestart(),
                 identity.getIncrement(),
                 Math.max(identity.getSourceTableId(), identity.getTrustedSourceTableId()),
-                identity.getTrustedSourceTableId() != 0);
+                identity.getTrustedSourceTableId() != 0,
+                identity.hasSequenceName() ? identity.getSequenceName() : null);
     }
 
     private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {

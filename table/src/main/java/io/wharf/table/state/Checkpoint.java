@@ -18,6 +18,7 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.IndexChunks;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.IndexRecord;
@@ -90,6 +91,9 @@ public final class Checkpoint {
                 .setFormatVersion(FormatVersions.CHECKPOINT_WITHOUT_INDEXES)
                 .setVersion(state.getVersion())
                 .addAllSchemaNames(catalog.getSchemaNames());
+        if (SequenceEncoding.usesSequences(catalog)) {
+            root.setFormatVersion(FormatVersions.CHECKPOINT);
+        }
         catalog.getAccessLists()
                 .forEach((key, accessList) -> root.addAccessEntriesBuilder()
                         .setKey(AccessEncoding.encodeKey(key))

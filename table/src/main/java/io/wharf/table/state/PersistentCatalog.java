@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -126,9 +128,12 @@ public final class PersistentCatalog implements SchemaCatalog {
             case SchemaChange.CreateSchema create -> createSchema(create.schemaName());
             case SchemaChange.DropSchema drop -> dropSchema(drop.schemaName());
             case SchemaChange.CreateRelation create -> addRelation(create.definition(), 0);
-            case SchemaChange.AlterRelation alter -> replaceRelation(alter.definition());
+            case SchemaChange.AlterRelation alter ->
+                removeSequenceLists(alter.definition().id(), alter.definition()).replaceRelation(alter.definition());
             case SchemaChange.DropRelation drop ->
-                removeRelation(drop.relationId()).withAccessList(new AccessKey.Relation(drop.relationId()), null);
+                removeSequenceLists(drop.relationId(), null)
+                        .removeRelation(drop.relationId())
+                        .withAccessList(new AccessKey.Relation(drop.relationId()), null);
             case SchemaChange.TruncateTable truncate -> replaceRelation(getRelation(truncate.tableId()));
             case SchemaChange.ReplaceAccessList replace -> replaceAccessList(replace);
             case SchemaChange.RequireOwner require -> requireOwner(require);
@@ -196,12 +201,32 @@ public final class PersistentCatalog implements SchemaCatalog {
             case AccessKey.Relation relation -> relationsById.containsKey(relation.relationId());
             case AccessKey.DefaultPrivileges defaults ->
                 defaults.schemaName() == null || schemaNames.contains(defaults.schemaName());
+            case AccessKey.ColumnSequence key ->
+                listSequenceKeys(relationsById.get(key.tableId())).contains(key);
             case AccessKey.PolicyDecision _ -> true;
         };
         if (!objectExists || !Objects.equals(accessLists.get(change.key()), change.expected())) {
             throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner or grants have changed");
         }
         return withAccessList(change.key(), change.replacement());
+    }
+
+    /** Removes the grants on the implicit sequences that {@code replacement} lacks. */
+    private PersistentCatalog removeSequenceLists(long relationId, @Nullable RelationDefinition replacement) {
+        PersistentCatalog result = this;
+        for (AccessKey key :
+                Sets.difference(listSequenceKeys(relationsById.get(relationId)), listSequenceKeys(replacement))) {
+            result = result.withAccessList(key, null);
+        }
+        return result;
+    }
+
+    private static Set<AccessKey> listSequenceKeys(@Nullable RelationDefinition relation) {
+        return relation instanceof TableDefinition table
+                ? table.identities().stream()
+                        .map(identity -> new AccessKey.ColumnSequence(table.id(), identity.columnId()))
+                        .collect(Collectors.toSet())
+                : Set.of();
     }
 
     private PersistentCatalog requireOwner(SchemaChange.RequireOwner requirement) {

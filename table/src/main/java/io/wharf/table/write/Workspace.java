@@ -15,7 +15,9 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.RelationPrecondition;
@@ -278,6 +280,9 @@ public final class Workspace {
     public TransactionChanges toChanges() {
         TransactionChanges.Builder changes = encodePreconditions();
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
+        if (!schemaChanges.isEmpty() && schemaChanges.stream().anyMatch(SequenceEncoding::usesSequences)) {
+            changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
+        }
         stagedTables.forEach(
                 (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
                         .ifPresent(changes::addWrites));

@@ -1,0 +1,150 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** pg_dump, pg_restore and psql move a database between PostgreSQL and Wharf. */
+class DumpTest {
+    private static final Path SCRIPT_DIRECTORY = Path.of("src", "test", "resources", "dump");
+    private static final AtomicInteger NEXT_DATABASE_NUMBER = new AtomicInteger();
+
+    @TempDir
+    static Path directory;
+
+    private static TestCluster cluster;
+    private static PostgresServer postgres;
+    private static Target postgresSource;
+    private static Target wharfSource;
+    private static String expectedDescription;
+
+    /** A database of the server that {@code environment} names. */
+    private record Target(Map<String, String> environment, String databaseName) {
+        @CanIgnoreReturnValue
+        String runClient(String programName, String... arguments) {
+            List<String> command =
+                    new ArrayList<>(List.of(Programs.getPostgresProgram(programName), "--dbname=" + databaseName));
+            command.addAll(List.of(arguments));
+            Programs.Result result = Programs.runProgram(command, environment, "");
+            assertThat(result.errors()).isEmpty();
+            return result.getCheckedOutput();
+        }
+
+        @CanIgnoreReturnValue
+        String runScript(Path file) {
+            return runClient("psql", "-XAq", "--set=ON_ERROR_STOP=1", "--file=" + file);
+        }
+
+        String describeDatabase() {
+            return runScript(SCRIPT_DIRECTORY.resolve("describe.sql"));
+        }
+
+        Target createDatabase() {
+            String name = "dump_" + NEXT_DATABASE_NUMBER.incrementAndGet();
+            runClient("psql", "-Xc", "CREATE DATABASE " + name);
+            return new Target(environment, name);
+        }
+    }
+
+    @BeforeAll
+    static void createSources() throws IOException, SQLException {
+        cluster = TestCluster.start(directory, "ingest", "etl");
+        postgres = PostgresServer.start(
+                Path.of(Programs.getPostgresProgram("")), Map.of("timezone", "UTC", "fsync", "off"));
+        String roleSql = "CREATE ROLE dump_owner; CREATE ROLE \"dump reader\"";
+        cluster.executeSql("etl-0", roleSql);
+        try (Connection connection = postgres.connect("postgres")) {
+            TestCluster.executeSql(
+                    connection, roleSql + "; CREATE USER admin SUPERUSER PASSWORD '" + postgres.getPassword() + "'");
+        }
+        postgresSource = new Target(
+                        Map.of(
+                                "PGHOST",
+                                "127.0.0.1",
+                                "PGPORT",
+                                Integer.toString(postgres.getPort()),
+                                "PGUSER",
+                                "admin",
+                                "PGPASSWORD",
+                                postgres.getPassword()),
+                        "postgres")
+                .createDatabase();
+        wharfSource = new Target(cluster.createClientEnvironment("etl-0"), "postgres").createDatabase();
+        postgresSource.runScript(SCRIPT_DIRECTORY.resolve("schema.sql"));
+        wharfSource.runScript(SCRIPT_DIRECTORY.resolve("schema.sql"));
+        expectedDescription = postgresSource.describeDatabase();
+    }
+
+    @AfterAll
+    static void stopServers() throws IOException {
+        postgres.close();
+        cluster.close();
+    }
+
+    @Test
+    void databaseReturnsFromWharfUnchanged() {
+        Target wharf = copyDatabase(postgresSource, wharfSource, "directory", "--jobs=3");
+        Target returned = copyDatabase(wharf, postgresSource, "plain", "");
+
+        // Wharf has no role pg_database_owner.
+        returned.runClient("psql", "-Xc", "ALTER SCHEMA public OWNER TO pg_database_owner");
+        assertThat(returned.runClient("pg_dump", "--restrict-key=key"))
+                .isEqualTo(postgresSource.runClient("pg_dump", "--restrict-key=key"));
+        assertThat(wharf.describeDatabase()).isEqualTo(expectedDescription);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"plain, ''", "custom, --single-transaction", "directory, --jobs=3"})
+    void dumpOfWharfRestoresIntoBothServers(String format, String restoreOption) {
+        for (Target server : List.of(postgresSource, wharfSource)) {
+            assertThat(copyDatabase(wharfSource, server, format, restoreOption).describeDatabase())
+                    .isEqualTo(expectedDescription);
+        }
+    }
+
+    @Test
+    void restoreReplacesObjectsOrTheWholeDatabase() {
+        Target wharf = wharfSource.createDatabase();
+        wharf.runScript(SCRIPT_DIRECTORY.resolve("schema.sql"));
+        wharf.runClient("psql", "-Xc", "ALTER DATABASE " + wharf.databaseName + " SET lock_timeout = '7s'");
+        String file = directory.resolve(wharf.databaseName).toString();
+        wharf.runClient("pg_dump", "--format=custom", "--file=" + file);
+
+        wharf.runClient("pg_restore", "--clean", file);
+        new Target(wharf.environment, "postgres").runClient("pg_restore", "--clean", "--create", file);
+
+        assertThat(wharf.describeDatabase()).isEqualTo(expectedDescription);
+        assertThat(wharf.runClient("psql", "-XAtc", "SHOW lock_timeout")).isEqualTo("7s\n");
+    }
+
+    /** Returns a new database on the server of {@code server}, restored from a dump of {@code source}. */
+    private static Target copyDatabase(Target source, Target server, String format, String restoreOption) {
+        Target copy = server.createDatabase();
+        Path file = directory.resolve(copy.databaseName);
+        source.runClient(
+                "pg_dump", "--format=" + format, "--jobs=" + (format.equals("directory") ? 3 : 1), "--file=" + file);
+        if (format.equals("plain")) {
+            copy.runScript(file);
+        } else {
+            copy.runClient("pg_restore", restoreOption, file.toString());
+        }
+        return copy;
+    }
+}

@@ -1,0 +1,98 @@
+package io.wharf.commit;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.Generator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One node's access to the sequences of a database. It needs storage, but no owner. Thread-safe. */
+public final class Generators {
+    private static final Duration RESET_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    private final String databaseId;
+    private final Counters counters;
+    private final NodeServices node;
+    private volatile long blockIncarnation;
+
+    Generators(String databaseId, Counters counters, NodeServices node) {
+        this.databaseId = databaseId;
+        this.counters = counters;
+        this.node = node;
+        this.blockIncarnation = node.membership().getNode().incarnation();
+    }
+
+    /** Returns a value that {@code generator} yields to no other call on any node. */
+    public long takeValue(Generator generator) {
+        long incarnation = node.membership().getNode().incarnation();
+        if (incarnation != blockIncarnation) {
+            // No setState has waited for this node while it was evicted.
+            counters.discardAllBlocks();
+            blockIncarnation = incarnation;
+        }
+        return counters.takeValue(generator);
+    }
+
+    /** Returns the state after all values that any node has reserved. */
+    public Generator.State readState(Generator generator) {
+        return counters.readState(generator);
+    }
+
+    /** Returns once every node that is up continues from {@code state}. Throws 40003 if one neither responds nor is evicted. */
+    public void setState(Generator generator, Generator.State state) {
+        counters.resetState(generator.counterId(), state);
+        counters.discardBlock(generator.counterId());
+        ByteString request = ByteString.copyFromUtf8(generator.counterId() + "@" + databaseId);
+        List<NodeRecord> pendingNodes =
+                new ArrayList<>(node.membership().refreshTopology(Duration.ZERO).getUpNodes());
+        pendingNodes.remove(node.membership().getNode());
+        Stopwatch stopwatch = Stopwatch.createStarted(node.environment().ticker());
+        while (true) {
+            Map<NodeRecord, CompletableFuture<Boolean>> responses = Maps.toMap(
+                    pendingNodes,
+                    peer -> node.peers()
+                            .callPeer(
+                                    peer,
+                                    PeerMethod.DISCARD_COUNTER_BLOCK,
+                                    request,
+                                    node.getOptions().failureTimeout())
+                            .handle((_, failure) -> failure == null));
+            responses.forEach((peer, response) -> {
+                if (response.join() || !node.membership().getTopology().isUp(peer)) {
+                    pendingNodes.remove(peer);
+                }
+            });
+            if (pendingNodes.isEmpty()) {
+                return;
+            } else if (stopwatch.elapsed().compareTo(RESET_TIMEOUT) > 0) {
+                throw new WharfException(
+                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "node %s did not respond, and may still yield earlier values of %s"
+                                        .formatted(pendingNodes.getFirst().getNodeId(), generator.description()))
+                        .withHint("Call setval again.");
+            }
+            Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+        }
+    }
+
+    /** Handles {@link PeerMethod#DISCARD_COUNTER_BLOCK}. A database that the node has not opened has no blocks. */
+    static ByteString discardBlock(ByteString request, Map<String, Database> databasesById) {
+        List<String> parts = Splitter.on('@').splitToList(request.toStringUtf8());
+        Database database = databasesById.get(parts.getLast());
+        if (database != null) {
+            database.getGenerators().counters.discardBlock(Long.parseLong(parts.getFirst()));
+        }
+        return ByteString.EMPTY;
+    }
+}

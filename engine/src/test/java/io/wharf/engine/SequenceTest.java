@@ -1,0 +1,89 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sequences across nodes, and their privileges. */
+class SequenceTest extends AccessTestBase {
+    private static final String INSERT = "INSERT INTO items DEFAULT VALUES RETURNING id";
+
+    @Test
+    void setvalDiscardsTheValuesThatAnotherNodeHasReserved() {
+        remote.execute("CREATE TABLE items (id serial PRIMARY KEY)");
+        assertThat(remote.queryValue(INSERT)).isEqualTo("1");
+        local.execute("SELECT setval('items_id_seq', 1000)");
+        assertThat(remote.queryValue(INSERT)).isEqualTo("1001");
+        local.execute("SELECT setval('items_id_seq', 5, false)");
+        assertThat(remote.queryValue(INSERT)).isEqualTo("5");
+    }
+
+    @Test
+    void nodesNeverYieldTheSameValue() throws Exception {
+        local.execute("CREATE SEQUENCE ids INCREMENT -3; CREATE TABLE items (id bigint DEFAULT nextval('ids'), n int)");
+        local.execute("SELECT setval('ids', -10)");
+        runConcurrently(
+                4, index -> openSession(index % 2).execute("INSERT INTO items (n) SELECT generate_series(1, 20000)"));
+        assertThat(local.queryValue("SELECT count(DISTINCT id) FROM items WHERE id % 3 = -1 AND id < -10"))
+                .isEqualTo("80000");
+    }
+
+    @Test
+    void insertFromBeforeARestartConflicts() {
+        local.execute("CREATE SEQUENCE ids; CREATE TABLE items (id bigint DEFAULT nextval('ids'))");
+        remote.execute("BEGIN; " + INSERT);
+        local.execute("ALTER SEQUENCE ids RESTART 100");
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @Test
+    void setvalOfACloneDoesNotResetItsSource() {
+        local.execute("CREATE TABLE items (id serial); INSERT INTO items DEFAULT VALUES");
+        local.execute("CREATE TABLE copies CLONE items");
+        local.expectError("SELECT setval('copies_id_seq', 1, false)", "0A000");
+        local.execute("ALTER SEQUENCE copies_id_seq RESTART; SELECT setval('copies_id_seq', 50)");
+        assertThat(local.queryValue(INSERT)).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE SEQUENCE items_id_seq", "CREATE TABLE items (id serial)"})
+    void eachUseNeedsItsPrivilege(String createSql) {
+        local.execute(createSql);
+        List<String> ownerStatements = List.of(
+                "SELECT setval('items_id_seq', 1)",
+                "TABLE items_id_seq",
+                "ALTER SEQUENCE items_id_seq RESTART",
+                "DROP SEQUENCE items_id_seq CASCADE",
+                "GRANT ALL ON SEQUENCE items_id_seq TO PUBLIC",
+                "CREATE SEQUENCE public.forbidden");
+        first.expectError("SELECT nextval('items_id_seq')", "42501");
+        first.execute("CREATE TEMP TABLE own (id int DEFAULT nextval('items_id_seq'))");
+        first.expectError("INSERT INTO own DEFAULT VALUES", "42501");
+
+        local.execute(expandNames("GRANT USAGE ON SEQUENCE items_id_seq TO :first"));
+        first.execute("INSERT INTO own DEFAULT VALUES");
+        ownerStatements.forEach(sql -> first.expectError(sql, "42501"));
+        assertThat(first.queryValue("SELECT count(last_value) FROM pg_sequences"))
+                .isEqualTo("1");
+        assertThat(second.queryValue("SELECT count(last_value) FROM pg_sequences"))
+                .isEqualTo("0");
+
+        local.execute(expandNames("REVOKE ALL ON ALL SEQUENCES IN SCHEMA public FROM :first"));
+        awaitDenial(first, "INSERT INTO own DEFAULT VALUES");
+    }
+
+    @Test
+    void ownedSequencesFollowTheirTableAndGetDefaultPrivileges() {
+        local.execute(expandNames("ALTER DEFAULT PRIVILEGES GRANT USAGE ON SEQUENCES TO :second"));
+        local.execute("CREATE TABLE items (id serial, code int); CREATE SEQUENCE codes OWNED BY items.code");
+        second.execute("SELECT nextval('items_id_seq'), nextval('codes')");
+        local.execute(expandNames("CREATE SCHEMA moved AUTHORIZATION :first; ALTER TABLE items OWNER TO :first"));
+        first.execute("ALTER TABLE items SET SCHEMA moved");
+        first.execute("SELECT setval('moved.items_id_seq', 5), setval('moved.codes', 5)");
+        first.execute("DROP SCHEMA moved CASCADE");
+        assertThat(local.query("SELECT * FROM pg_sequence")).isEmpty();
+    }
+}

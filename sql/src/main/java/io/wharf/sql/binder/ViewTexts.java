@@ -1,0 +1,145 @@
+package io.wharf.sql.binder;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.LiteralReplacement;
+import io.wharf.sql.system.SystemCatalog;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A view is stored as it was written, and its names keep the meaning that they had then. This class edits that text so that it has the
+ * same meaning in the current catalog and search path, as a dump requires.
+ */
+public final class ViewTexts {
+    private final ViewDefinition view;
+    private final BindEnvironment environment;
+    private final Set<TableSyntax.NamedTable> references = new HashSet<>();
+
+    private ViewTexts(ViewDefinition view, BindEnvironment environment) {
+        this.view = view;
+        this.environment = environment;
+    }
+
+    /** Returns the result of {@code pg_get_viewdef}. */
+    public static String formatQuery(ViewDefinition view, BindEnvironment environment) {
+        String sql = view.querySql();
+        try {
+            sql = SystemCatalog.isSystemSchema(view.schemaName()) ? sql : new ViewTexts(view, environment).editText();
+        } catch (WharfException error) {
+            // An earlier version may have accepted a query that is now invalid.
+            BindContext.requireDefinitionError(error);
+        }
+        return " " + sql + ";";
+    }
+
+    /** Returns whether {@code view} reads ungrouped columns of {@code table}, which its primary key allows. */
+    public static boolean dependsOnPrimaryKey(ViewDefinition view, TableDefinition table, SchemaCatalog catalog) {
+        return !table.primaryKey().isEmpty()
+                && view.querySql().toLowerCase(Locale.ROOT).contains("group")
+                && Binder.createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC))
+                        .dependsOnPrimaryKey(view, table.id());
+    }
+
+    private String editText() {
+        BoundQuery original = Binder.createContext(environment).getRelations().inspectView(view, references::add);
+        boolean restoresColumns =
+                view.dependencies().stream().anyMatch(this::hasChangedColumns) && !bindsToCurrentColumns(original);
+        Map<Integer, String> textsByOffset = new HashMap<>();
+        for (TableSyntax.NamedTable reference : references) {
+            ViewDependencies.findDependency(view, reference.name())
+                    .ifPresent(dependency -> textsByOffset.put(
+                            reference.name().offset(), formatReference(reference, dependency, restoresColumns)));
+        }
+        String sql = LiteralReplacement.replaceNames(view.querySql(), textsByOffset);
+        List<String> columnNames = Field.getColumnNames(view);
+        return original.names().equals(columnNames)
+                ? sql
+                : "SELECT %1$s FROM (%2$s) AS %3$s (%1$s)"
+                        .formatted(
+                                columnNames.stream()
+                                        .map(Keywords::quoteIdentifier)
+                                        .collect(Collectors.joining(", ")),
+                                sql,
+                                Keywords.quoteIdentifier(view.name()));
+    }
+
+    /** Returns whether the text still yields {@code original} if it sees the columns that its relations have now. */
+    private boolean bindsToCurrentColumns(BoundQuery original) {
+        List<ViewDefinition.Dependency> dependencies = view.dependencies().stream()
+                .map(dependency -> new ViewDefinition.Dependency(
+                        dependency.writtenName(), dependency.relationId(), listCurrentColumns(dependency)))
+                .toList();
+        try {
+            return Binder.createContext(environment)
+                    .getRelations()
+                    .expandView(new ViewDefinition(
+                            view.id(), view.schemaName(), view.name(), view.columns(), view.querySql(), dependencies))
+                    .equals(original);
+        } catch (WharfException error) {
+            BindContext.requireDefinitionError(error);
+            return false;
+        }
+    }
+
+    private String formatReference(
+            TableSyntax.NamedTable reference, ViewDefinition.Dependency dependency, boolean restoresColumns) {
+        RelationDefinition relation = getRelation(dependency);
+        boolean needsSchema = reference.name().getQualifier() != null
+                || !relation.name().equals(reference.name().getLastPart())
+                || !SystemCatalog.searchRelation(environment.catalog(), environment.searchPath(), relation.name())
+                        .equals(Optional.of(relation));
+        String sql = (needsSchema ? Keywords.quoteIdentifier(relation.schemaName()) + "." : "")
+                + Keywords.quoteIdentifier(relation.name());
+        if (restoresColumns && hasChangedColumns(dependency)) {
+            sql = dependency.columns().stream()
+                    .map(column -> formatColumn(column, relation))
+                    .collect(Collectors.joining(", ", "(SELECT ", " FROM " + sql + ")"));
+        } else if (relation.name().equals(reference.name().getLastPart())) {
+            return sql;
+        }
+        return reference.alias() != null
+                ? sql
+                : sql + " AS " + Keywords.quoteIdentifier(reference.name().getLastPart());
+    }
+
+    /** A dropped column is one that the view does not use; it only keeps its position. */
+    private static String formatColumn(ViewDefinition.DependencyColumn column, RelationDefinition relation) {
+        String oldName = Keywords.quoteIdentifier(column.name());
+        String value = relation.columns().stream()
+                .filter(current -> current.id() == column.id())
+                .map(current -> Keywords.quoteIdentifier(current.name()))
+                .findFirst()
+                .orElse("NULL");
+        return value.equals(oldName) ? value : value + " AS " + oldName;
+    }
+
+    private boolean hasChangedColumns(ViewDefinition.Dependency dependency) {
+        return !listCurrentColumns(dependency)
+                .equals(dependency.columns().stream()
+                        .map(column -> new ViewDefinition.DependencyColumn(column.id(), column.name(), true))
+                        .toList());
+    }
+
+    private List<ViewDefinition.DependencyColumn> listCurrentColumns(ViewDefinition.Dependency dependency) {
+        return getRelation(dependency).columns().stream()
+                .map(column -> new ViewDefinition.DependencyColumn(column.id(), column.name(), true))
+                .toList();
+    }
+
+    private RelationDefinition getRelation(ViewDefinition.Dependency dependency) {
+        return environment.catalog().findRelation(dependency.relationId()).orElseThrow();
+    }
+}

@@ -1,0 +1,62 @@
+package io.wharf.sql.parser;
+
+import com.google.common.primitives.Longs;
+import io.wharf.data.ColumnDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A stored default calls {@code nextval('#<relation id>')}, so that it keeps its sequence after a rename and under any search path. */
+public final class SequenceReferences {
+    private static final String ID_PREFIX = "#";
+    private static final Set<String> FUNCTION_NAMES = Set.of("nextval", "currval");
+
+    private SequenceReferences() {}
+
+    public static String formatReference(long sequenceId) {
+        return "'" + ID_PREFIX + sequenceId + "'";
+    }
+
+    /** Returns null if {@code reference} is a name or an OID. */
+    public static @Nullable Long findId(String reference) {
+        return reference.startsWith(ID_PREFIX) ? Longs.tryParse(reference.substring(ID_PREFIX.length())) : null;
+    }
+
+    /** Returns the ids of the sequences that the default of {@code column} uses. */
+    public static List<Long> listIds(ColumnDefinition column) {
+        List<Long> ids = new ArrayList<>(0);
+        if (column.defaultSql() != null && column.defaultSql().contains(ID_PREFIX)) {
+            var _ = replaceArguments(column.defaultSql(), reference -> {
+                Optional.ofNullable(findId(reference)).ifPresent(ids::add);
+                return null;
+            });
+        }
+        return ids;
+    }
+
+    /** Replaces each literal argument of a sequence function, with its cast to regclass, unless {@code findSql} returns null for its value. */
+    public static String replaceArguments(String sql, Function<String, @Nullable String> findSql) {
+        TokenStream tokens = new TokenStream(sql);
+        StringBuilder result = new StringBuilder();
+        int copiedOffset = 0;
+        while (tokens.peek().kind() != TokenKind.END) {
+            Token name = tokens.next();
+            if (name.isLabel()
+                    && FUNCTION_NAMES.contains(name.text())
+                    && tokens.accept("(")
+                    && tokens.peek().kind() == TokenKind.STRING) {
+                Token literal = tokens.next();
+                var _ = tokens.accept("::", "regclass") || tokens.accept("::", "pg_catalog", ".", "regclass");
+                String replacement = tokens.isAt(")") ? findSql.apply(literal.text()) : null;
+                if (replacement != null) {
+                    result.append(sql, copiedOffset, literal.offset()).append(replacement);
+                    copiedOffset = tokens.getEndOffset();
+                }
+            }
+        }
+        return result.append(sql, copiedOffset, sql.length()).toString();
+    }
+}
