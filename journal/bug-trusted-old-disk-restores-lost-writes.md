@@ -21,4 +21,4 @@
 
 **Cost.** The pair serves only after copying the records on which the two differ. Blobs follow later.
 
-**Tests.** `StorageMajorityTest.restoresNoWriteThatATrustedOldDiskHasLost`. `TrustedDiskScenarioTest` failed with 19 of 20 seeds before the fix, and passed 500 after it. `StoreSimulationTest.staysLinearizableWhenIntactDisksAreTrusted` gives the option to random starts of intact disks.
+**Tests.** `StorageMajorityTest.restoresNoWriteThatATrustedOldDiskHasLost`. `TrustedDiskScenarioTest` failed with 19 of 20 seeds before the fix, and passed 500 after it. `StoreSimulationTest.staysLinearizableWhenIntactDisksAreTrusted` gives the option to random starts of intact disks; 8,000 seeds passed.

@@ -36,9 +36,12 @@ The limit is a synced overwrite, 0.45 ms on this disk, plus a loopback round tri
 | Change | Gain by itself |
 |---|---|
 | Trimming deletes 32 entries with one prepare and one accept | 734 to 428 requests a second, 5.0 to 4.3 µs and 181 to 164 bytes for a row, in one run each |
+| A purge removes 32 tombstones in a request instead of 128, because commits now wait longer for a busy replica | Not timed |
 | On the owner's node, a head confirmation between commits reads no root | One round trip of two. Not timed |
 | The wait for the third replica grows with the quorum's time | Attestations for 16% of the puts became 2% |
 | Blobs are written in slices between log writes | See below |
+
+With all of them, and with a `COPY` that needs no head confirmation on the owner's node, one run had 220 requests a second, and 3.7 µs and 159 bytes for a row. The witness went from 0.9 to 0.3 µs. The writing thread still takes 2.5 µs, or 0.9 ms for each commit and its later deletion: a third in RocksDB, a third in the kernel, and a fifth in Java.
 
 **Attestations.** One run switched the wait every 0.5 s, beside occasional uploads. About 1,450 puts for each row:
 

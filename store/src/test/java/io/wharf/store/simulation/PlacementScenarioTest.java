@@ -97,6 +97,10 @@ class PlacementScenarioTest extends ScenarioFixture {
         startNodes("aaaaa", 1);
         nodes.get(0).crashNode();
         awaitCondition(() -> nodes.get(1).getMap().getShardsList().stream().anyMatch(MapShard::hasDeparting));
+        // The successors take over, but cannot rejoin yet.
+        network.dropRequests(request -> request.getFence().getEpoch() > 0);
+        advanceTime(Duration.ofSeconds(3));
+        network.dropRequests(_ -> false);
 
         nodes.get(emptiedNode).emptyDisk();
         IntStream.range(0, nodes.size()).forEach(node -> faults.restartNode(node, 0));
