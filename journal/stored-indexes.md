@@ -36,8 +36,8 @@ Per-file indexes are simpler, but no variant of them has a cost that is independ
 
 ## Measurements
 
-20 million rows of 11 columns in 32 files, 425 MB. Each of the two caches had 45 MB. Bytes are those that the node's sockets received,
-as the mean of the second half of 40 to 100 requests with random parameters.
+20 million rows of 11 columns in 32 files, 425 MB. Each of the two caches had 45 MB. Bytes are those that `EXPLAIN ANALYZE` reports
+as fetched, as the mean of the second half of 100 requests with random parameters.
 
 | Index | Bytes a row | CPU seconds of the session's node |
 |---|---|---|
@@ -46,11 +46,12 @@ as the mean of the second half of 40 to 100 requests with random parameters.
 
 | Request | MB |
 |---|---|
-| By tracking code: `count(*)`, 3 columns, all columns | 0.024, 0.13, 0.40 |
-| By primary key, all columns | 0.36 |
-| A customer's last 20 rows: 4 columns, all columns | 0.73, 3.0 |
+| By tracking code: `count(*)`, 3 columns, all columns | 0.016, 0.10, 0.27 |
+| A customer's last 20 rows, all columns | 2.5 |
 
-The index is a twentieth of a lookup's bytes. The rest are the row's pages.
+The first request with all columns fetched 0.37 and 4.8 MB. The index is a twentieth of a lookup's bytes, and the rest are the row's pages. Since this
+measurement, a query takes the indexed columns from their entries. During the first lookup the node also received 13 MB, the size of one
+file, probably for a background load.
 
 ## Random primary keys
 
@@ -79,3 +80,19 @@ The owner must decide whether two concurrent commits insert one key.
 | The owner computes the keys of both, as for the primary key | It would evaluate users' expressions in its commit loop |
 | The writer validates again whenever rows were added | Concurrent small commits would take turns through reservations, which last at most a fifth of the time |
 | A commit carries a 4-byte hash of each key | Chosen. A false match only costs a validation: one in 4,000 for 500 keys against 2,000 |
+
+On 3 million rows, four connections wrote 25,000 rows/s: three inserted random values, and one upserted hot keys. The machine was busy, and each figure is one run.
+
+| | Without an index | With a unique text of 32 characters |
+|---|---|---|
+| CPU ms of the ingest node for a commit of 500 rows | 9 | 17 |
+| The same on the maintenance node | 4 | 12 |
+| Seconds of a `MERGE` of 1.2 million rows beside it | 4.0 | 10.5 |
+
+No request failed. A second unique index was created beside the same load in 22 s.
+
+## Wrong guesses
+
+- The first version wrote runs for every new file, including those of compactions, whose rows already have their entries.
+- A build of one file ran on the session's thread, where a stalled upload could not be cancelled.
+- Every search counted the same toward loading the columns, so a cached table would have warmed slowly under searches of many rows.

@@ -11,6 +11,7 @@ import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -146,6 +147,12 @@ public final class ColumnCache implements AutoCloseable {
     boolean hasFreeCapacity(FileStructures file, long sizeBytes) {
         return fitsInHeap(file, sizeBytes)
                 || sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
+    }
+
+    /** Like {@link #hasCapacityForScans}, but the free heap counts only if all of {@code files} can use it. */
+    boolean hasCapacityForFiles(List<FileStructures> files, long sizeBytes) {
+        return files.stream().allMatch(file -> fitsInHeap(file, sizeBytes))
+                || hasDiskCapacity(sizeBytes, ColumnEvictor.SCAN_PRIORITY, lastScanFailureSeconds);
     }
 
     private boolean fitsInHeap(FileStructures file, long sizeBytes) {

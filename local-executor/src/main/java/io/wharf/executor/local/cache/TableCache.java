@@ -40,8 +40,11 @@ public final class TableCache {
     /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
     private static final int MAX_VISITED_FILE_COUNT = 10_000;
 
-    /** A search of a stored index, with the reads of its rows, takes about as much CPU time as the load of this many bytes. */
+    /** A search of a stored index takes about as much CPU time as the load of this many bytes. */
     private static final long STORED_INDEX_SEARCH_COST = 1 << 20;
+
+    /** The same for one page of a row that it finds. */
+    private static final long PAGE_READ_COST = 16 << 10;
 
     /** Some live rows of one segment. */
     public record SegmentRows(SegmentReader reader, IntArrayList positions) {
@@ -66,7 +69,7 @@ public final class TableCache {
             .executor(Runnable::run)
             .build();
 
-    private final Cache<List<ColumnUse>, AtomicLong> storedIndexSearchCounts = Caffeine.newBuilder()
+    private final Cache<List<ColumnUse>, AtomicLong> storedIndexSearchCosts = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_REQUEST_COUNT)
             .expireAfterWrite(Duration.ofMinutes(1))
             .executor(Runnable::run)
@@ -106,12 +109,15 @@ public final class TableCache {
         return true;
     }
 
-    /** Counts a search that replaced a scan of {@code readers}. Their structures load in the background once a minute's searches have cost as much, if that evicts nothing. */
-    public void recordStoredIndexSearch(List<SegmentReader> readers, List<ColumnUse> uses) {
-        long searchCount =
-                storedIndexSearchCounts.get(uses, _ -> new AtomicLong()).incrementAndGet();
-        // The decision takes time in the number of files.
-        if (Long.bitCount(searchCount) > 1) {
+    /**
+     * Records a search that replaced a scan of {@code readers}, and found {@code rowCount} rows. Their structures load in the background once
+     * a minute's searches have cost as much, if they fit.
+     */
+    public void recordStoredIndexSearch(List<SegmentReader> readers, List<ColumnUse> uses, long rowCount) {
+        long cost = STORED_INDEX_SEARCH_COST + rowCount * uses.size() * PAGE_READ_COST;
+        long spentCost = storedIndexSearchCosts.get(uses, _ -> new AtomicLong()).addAndGet(cost);
+        // The decision takes time in the number of files, so it is made only when the cost has doubled.
+        if (Long.highestOneBit(spentCost) <= spentCost - cost) {
             return;
         }
         List<FileStructures> dataFiles = readers.stream()
@@ -121,12 +127,12 @@ public final class TableCache {
         long missingBytes = dataFiles.stream()
                 .mapToLong(file -> file.estimateMissingBytes(uses))
                 .sum();
-        if (searchCount * STORED_INDEX_SEARCH_COST
+        if (spentCost
                         >= dataFiles.stream()
                                 .mapToLong(file -> file.estimateMissingCost(uses))
                                 .sum()
-                && dataFiles.stream().allMatch(file -> cache.hasFreeCapacity(file, missingBytes))) {
-            storedIndexSearchCounts.invalidate(uses);
+                && cache.hasCapacityForFiles(dataFiles, missingBytes)) {
+            storedIndexSearchCosts.invalidate(uses);
             startBackgroundLoad(dataFiles, uses);
         }
     }

@@ -72,11 +72,12 @@ record SegmentSelector(
         List<SegmentReader> readers =
                 tryOpenSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
         if (!storedIndexes.isEmpty() && (readers == null || !cache.isLoaded(readers, uses))) {
-            BoundScan scan = new StoredIndexSelector(this, storedIndexes, probes)
-                    .trySelectRows(readers == null ? table.getRowCount() : countRows(readers), firstRows);
+            StoredIndexSelector selector = new StoredIndexSelector(this, storedIndexes, probes);
+            BoundScan scan =
+                    selector.trySelectRows(readers == null ? table.getRowCount() : countRows(readers), firstRows);
             if (scan != null) {
                 if (readers != null) {
-                    cache.recordStoredIndexSearch(readers, uses);
+                    cache.recordStoredIndexSearch(readers, uses, selector.getReadRowCount());
                 }
                 return scan;
             }

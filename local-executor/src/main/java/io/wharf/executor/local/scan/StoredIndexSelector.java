@@ -42,6 +42,7 @@ final class StoredIndexSelector {
     private final ScanBounds bounds;
     private final Execution execution;
     private final List<IndexSearch> searches;
+    private long readRowCount;
 
     StoredIndexSelector(SegmentSelector selector, List<IndexAccess> accesses, List<IndexProbe> probes) {
         this.selector = selector;
@@ -56,6 +57,10 @@ final class StoredIndexSelector {
                         .toList());
         execution = selector.execution();
         searches = bindSearches(bounds);
+    }
+
+    long getReadRowCount() {
+        return readRowCount;
     }
 
     private List<IndexSearch> bindSearches(ScanBounds searchBounds) {
@@ -175,6 +180,7 @@ final class StoredIndexSelector {
                                 selector.table().getSegment(address).data().getFirstRowId()))
                 .toArray();
         execution.chargeRows(addresses.length / 2);
+        readRowCount += addresses.length;
         found.forEach(candidates ->
                 execution.getSearchedIndexNames().add(candidates.search.access().getIndexName()));
         Candidates first = found.getFirst();
