@@ -28,8 +28,7 @@ instead of 124,789,010, upserts stored 30,019 duplicate keys, and DuckDB scans g
 | Checksums of spill files by Wharf | DuckDB reuses and deletes their blocks without a callback, so Wharf sees neither the written nor the read bytes |
 | No spilling | Every query that exceeds its memory would get 53200 |
 
-**Still open.** DuckDB's spill files have no checksums. Bytes that are wrong only in DuckDB's own read, and leave the page cache before the verification, are missed.
-A client that abandons a long result can have received rows from a file that was damaged after the latest verification.
+**Left open, and closed by [the block cache](block-cache.md),** which replaced `ScanVerifier`: DuckDB's spill files had no checksums, and bytes that were wrong only in DuckDB's own read were missed.
 
 **Cost.** Median milliseconds on 4 million rows, one run each, on a machine with 32 cores and a load average of about 120:
 
@@ -44,4 +43,4 @@ A client that abandons a long result can have received rows from a file that was
 
 A DuckDB scan that ends early or skips row groups now reads its columns whole. Key indexes and columns take a sixteenth more disk space.
 
-**Test.** `SilentCacheDamageTest`, `StreamedScanDamageTest`. `SpillDamageTest` is expected to fail.
+**Test.** `SilentCacheDamageTest`, `ScanDamageTest`, `SpillDamageTest`.

@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -116,7 +117,9 @@ public final class TableStorage implements AutoCloseable {
     /** The caller closes {@code store} and {@code duckDb}. */
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options, ClusterFormat clusterFormat) {
         this.clusterFormat = clusterFormat;
-        this.options = options;
+        // zstd unpacks its library at the first use, and a full disk at that time would disable it until a restart.
+ Native.load();
+ this.options = options;
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
         blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);

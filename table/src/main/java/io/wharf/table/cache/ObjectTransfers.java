@@ -97,8 +97,8 @@ public final class ObjectTransfers {
                     SqlState.DATA_CORRUPTED,
                     "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
         }
-        return contents.stream()
-                .map(content -> content.asReadOnlyByteBuffer().slice())
+        // CRC32C copies a read-only buffer in small steps.
+ return contents.stream().map(content -> ByteBuffer.wrap(content.toByteArray()))
                 .toList();
     }
 

@@ -76,9 +76,12 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
 
     /** Like {@link #prefetchChunks}, but waits for the blocks. The wait is cancellable. */
     void fetchChunks(List<ColumnDefinition> columns, int startGroup, int endGroup) {
-        Cancellation statement = Cancellation.findCurrent();
+        fetchRanges(listChunks(columns, startGroup, endGroup)); }
+
+ void fetchRanges(List<ByteRange> ranges) {
+ Cancellation statement = Cancellation.findCurrent();
         var _ = Cancellation.awaitCancellably(
-                prefetchChunks(columns, startGroup, endGroup, () -> statement != null && statement.isCancelled()));
+                cache.prefetchRanges(getObject(), ranges, () -> statement != null && statement.isCancelled()));
     }
 
     private ObjectReference getObject() {

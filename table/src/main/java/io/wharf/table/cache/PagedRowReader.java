@@ -53,7 +53,11 @@ final class PagedRowReader {
                 cache, file, positions.length > MAX_LOOKUP_ROW_COUNT ? ReadKind.SCAN : ReadKind.LOOKUP);
         PageIndex index = pagedFile.index();
         PageIndex.Selection selection = selectPages(index, columns, positions);
-        return pagedFile.countMissingBytes(selection.pages()) > 0
+        if (pagedFile.kind() == ReadKind.SCAN || selection.getStoredBytes() > MAX_FETCH_BYTES) {
+   // Through the disk, all pages are fetched in parallel, and the wait holds none of the memory for decoding.
+   pagedFile.fetchRanges(selection.pages());
+ }
+ return pagedFile.countMissingBytes(selection.pages()) > 0
                 ? fetchRows(pagedFile, index, columns, positions, selection)
                 : memory.runTask(selection.maxPageBytes(), () -> decodeRows(index, pagedFile, columns, positions));
     }
