@@ -118,8 +118,8 @@ public final class TableStorage implements AutoCloseable {
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options, ClusterFormat clusterFormat) {
         this.clusterFormat = clusterFormat;
         // zstd unpacks its library at the first use, and a full disk at that time would disable it until a restart.
- Native.load();
- this.options = options;
+        Native.load();
+        this.options = options;
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
         blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);

@@ -172,7 +172,11 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         ranges.forEach(range -> checkRange(object, range));
         BlockChecksums checksums = loadChecksums(object, kind);
         BitSet blocks = Blocks.selectBlocks(ranges);
-        recordRead(object, blocks, kind);
+        // The consecutive pages of a scan share blocks, which must not count as hits.
+        long sizeBytes = kind == ReadKind.SCAN
+                ? ranges.stream().mapToLong(ByteRange::length).sum()
+                : Blocks.countBytes(blocks);
+        recordRead(object, blocks, sizeBytes, kind);
         CachedObject cached = directory.findObject(object.getKey());
         BitSet missing = cached == null ? blocks : new BitSet();
         if (cached != null) {
@@ -201,10 +205,8 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     }
 
     /** Counts a read of {@code blocks} in the statistics and for eviction. */
-    void recordRead(ObjectReference object, BitSet blocks, ReadKind kind) {
-        transfers
-                .getStatistics()
-                .recordRead(Math.min(object.getSizeBytes(), (long) blocks.cardinality() * Blocks.BLOCK_BYTES));
+    void recordRead(ObjectReference object, BitSet blocks, long sizeBytes, ReadKind kind) {
+        transfers.getStatistics().recordRead(Math.min(object.getSizeBytes(), sizeBytes));
         CachedObject cached = directory.findObject(object.getKey());
         if (cached != null) {
             cached.recordUse(blocks, kind);
@@ -228,7 +230,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     CompletableFuture<Void> prefetchRanges(
             ObjectReference object, List<ByteRange> ranges, BooleanSupplier isAbandoned) {
         BitSet missing = selectMissingBlocks(object, ranges);
-        if ((long) missing.cardinality() * Blocks.BLOCK_BYTES > directory.getWindowCapacityBytes()) {
+        if (Blocks.countBytes(missing) > directory.getWindowCapacityBytes()) {
             return CompletableFuture.completedFuture(null);
         }
         Executor threads = ReadStatistics.wrapExecutor(Thread::startVirtualThread);

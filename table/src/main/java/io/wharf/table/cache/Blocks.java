@@ -16,6 +16,10 @@ final class Blocks {
         return Math.toIntExact(Math.ceilDiv(sizeBytes, BLOCK_BYTES));
     }
 
+    static long countBytes(BitSet blocks) {
+        return (long) blocks.cardinality() * BLOCK_BYTES;
+    }
+
     static int getIndex(long offset) {
         return (int) (offset / BLOCK_BYTES);
     }

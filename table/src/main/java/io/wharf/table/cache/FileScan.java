@@ -97,7 +97,8 @@ public final class FileScan implements AutoCloseable {
 
     /** Records a result of {@link ScannedFile#readBytes}. */
     public void recordHits(int fileIndex, BitSet blocks) {
-        callingThread.execute(() -> cache.recordRead(getObject(fileIndex), blocks, ReadKind.SCAN));
+        callingThread.execute(
+                () -> cache.recordRead(getObject(fileIndex), blocks, Blocks.countBytes(blocks), ReadKind.SCAN));
     }
 
     /** Requests that have started complete in the background. */

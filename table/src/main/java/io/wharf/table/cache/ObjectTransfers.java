@@ -98,7 +98,8 @@ public final class ObjectTransfers {
                     "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
         }
         // CRC32C copies a read-only buffer in small steps.
- return contents.stream().map(content -> ByteBuffer.wrap(content.toByteArray()))
+        return contents.stream()
+                .map(content -> ByteBuffer.wrap(content.toByteArray()))
                 .toList();
     }
 

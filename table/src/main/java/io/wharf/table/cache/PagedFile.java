@@ -55,7 +55,7 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
     }
 
     long countMissingBytes(List<ByteRange> ranges) {
-        return (long) cache.selectMissingBlocks(getObject(), ranges).cardinality() * Blocks.BLOCK_BYTES;
+        return Blocks.countBytes(cache.selectMissingBlocks(getObject(), ranges));
     }
 
     /** Returns the chunks of those of {@code columns} that the file has, in the row groups before {@code endGroup}. */
@@ -76,10 +76,11 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
 
     /** Like {@link #prefetchChunks}, but waits for the blocks. The wait is cancellable. */
     void fetchChunks(List<ColumnDefinition> columns, int startGroup, int endGroup) {
-        fetchRanges(listChunks(columns, startGroup, endGroup)); }
+        fetchRanges(listChunks(columns, startGroup, endGroup));
+    }
 
- void fetchRanges(List<ByteRange> ranges) {
- Cancellation statement = Cancellation.findCurrent();
+    void fetchRanges(List<ByteRange> ranges) {
+        Cancellation statement = Cancellation.findCurrent();
         var _ = Cancellation.awaitCancellably(
                 cache.prefetchRanges(getObject(), ranges, () -> statement != null && statement.isCancelled()));
     }

@@ -54,10 +54,10 @@ final class PagedRowReader {
         PageIndex index = pagedFile.index();
         PageIndex.Selection selection = selectPages(index, columns, positions);
         if (pagedFile.kind() == ReadKind.SCAN || selection.getStoredBytes() > MAX_FETCH_BYTES) {
-   // Through the disk, all pages are fetched in parallel, and the wait holds none of the memory for decoding.
-   pagedFile.fetchRanges(selection.pages());
- }
- return pagedFile.countMissingBytes(selection.pages()) > 0
+            // Through the disk, all pages are fetched in parallel, and the wait holds none of the memory for decoding.
+            pagedFile.fetchRanges(selection.pages());
+        }
+        return pagedFile.countMissingBytes(selection.pages()) > 0
                 ? fetchRows(pagedFile, index, columns, positions, selection)
                 : memory.runTask(selection.maxPageBytes(), () -> decodeRows(index, pagedFile, columns, positions));
     }
