@@ -67,4 +67,5 @@ With a home node paused, the slowest lookup took 107 ms. On a full disk, cold sc
 - Evicting after the write let parallel read-ahead fill a cache of 1 MiB to 1.7 MiB. Eviction now makes room first.
 - Choosing the lane by estimated missing bytes counted the row groups that DuckDB skips and never fetches, so a selective query could stay heavy forever.
 - The first version made a cold `MERGE` of 250,000 rows take 3.5 to 4.1 s instead of 2.8 to 3.0 s. Its tasks fetched 8 MiB at a time, and held the memory for
-  decoding meanwhile. A bulk read now fetches all of its pages to the disk first.
+  decoding meanwhile. A bulk read now fetches all of its pages to the disk first. In four runs each, it then took 3.3 to 4.2 s against 3.3 to 3.9 s.
+  The new builds also had unrelated changes.
