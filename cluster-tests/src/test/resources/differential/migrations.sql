@@ -55,7 +55,7 @@ COMMENT ON COLUMN names."Name" IS 'Display name';
 COMMENT ON TABLE names IS 'x';
 COMMENT ON COLUMN users.nosuch IS 'x';
 COMMENT ON COLUMN born IS 'x';
-COMMENT ON SCHEMA public IS 'x'; -- refused
+COMMENT ON ROLE admin IS 'x'; -- refused
 CREATE OR REPLACE VIEW names AS SELECT id, "Name", born FROM users;
 
 -- A table swap. The primary key keeps its name, so the next one gets a number.

@@ -110,3 +110,28 @@ ALTER TABLE packets ADD number bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, 
 ALTER TABLE packets ADD token uuid NOT NULL DEFAULT gen_random_uuid(), ADD created timestamptz DEFAULT now();
 SELECT sum(weight), sum(number), sum(rank), count(DISTINCT token), count(DISTINCT created) FROM packets;
 INSERT INTO packets VALUES (1, 7) RETURNING number, rank, weight;
+
+-- Comments on schemas, indexes and constraints.
+CREATE TABLE commented (id int PRIMARY KEY, code int UNIQUE CHECK (code > 0));
+COMMENT ON INDEX commented_pkey IS 'index';
+COMMENT ON CONSTRAINT commented_pkey ON commented IS 'key';
+COMMENT ON CONSTRAINT commented_code_key ON commented IS 'unique';
+COMMENT ON CONSTRAINT commented_code_check ON commented IS 'check';
+COMMENT ON CONSTRAINT missing ON commented IS 'none';
+COMMENT ON INDEX missing IS 'none';
+COMMENT ON INDEX commented IS 'none';
+COMMENT ON SCHEMA missing IS 'none';
+ALTER INDEX commented_pkey RENAME TO renamed_key;
+ALTER TABLE commented RENAME CONSTRAINT commented_code_key TO renamed_unique;
+ALTER TABLE commented DROP CONSTRAINT commented_code_check;
+ALTER TABLE commented ADD CHECK (code > 1);
+SELECT conname, obj_description(oid, 'pg_constraint'), obj_description(conindid, 'pg_class') FROM pg_constraint WHERE conrelid = 'commented'::regclass ORDER BY 1;
+COMMENT ON INDEX renamed_key IS NULL;
+SELECT obj_description('renamed_key'::regclass, 'pg_class');
+CREATE SCHEMA commented;
+COMMENT ON SCHEMA commented IS 'schema';
+SELECT obj_description('commented'::regnamespace, 'pg_namespace');
+DROP SCHEMA commented;
+CREATE SCHEMA commented;
+SELECT obj_description('commented'::regnamespace, 'pg_namespace');
+DROP SCHEMA commented;

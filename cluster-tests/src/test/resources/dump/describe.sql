@@ -22,6 +22,8 @@ TABLE sales.customers ORDER BY 1;
 TABLE "Order Lines" ORDER BY 1;
 TABLE invoices ORDER BY 1;
 TABLE lines ORDER BY 1;
+TABLE all_lines ORDER BY 1;
+TABLE payloads ORDER BY 1;
 TABLE sales.revenue ORDER BY 1;
 TABLE sales.named_customers ORDER BY 1;
 

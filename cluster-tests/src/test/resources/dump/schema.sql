@@ -34,12 +34,19 @@ CREATE VIEW line_details AS SELECT * FROM "Order Lines";
 CREATE VIEW sales.revenue (customer, total) AS
 SELECT name, sum("unit price") FROM sales.customers c JOIN line_details ON customer_id = c.id GROUP BY name;
 CREATE VIEW sales.named_customers AS SELECT id, name FROM sales.customers GROUP BY id;
+CREATE VIEW all_lines AS TABLE line_details;
+CREATE VIEW payloads AS
+SELECT public."Order Lines".id, payload, 'line_details'::regclass::text AS source FROM ONLY "Order Lines";
 ALTER TABLE "Order Lines" ADD COLUMN added int DEFAULT 7;
 ALTER TABLE "Order Lines" RENAME COLUMN payload TO content;
 ALTER VIEW line_details RENAME TO lines;
 COMMENT ON TABLE sales.customers IS 'The customer''s master data';
 COMMENT ON COLUMN "Order Lines".weight IS 'In kg';
 COMMENT ON VIEW sales.revenue IS 'By customer';
+COMMENT ON SCHEMA sales IS 'Reporting';
+COMMENT ON INDEX sales.customers_by_name IS 'For searches';
+COMMENT ON CONSTRAINT name_is_present ON sales.customers IS 'Required by billing';
+COMMENT ON SEQUENCE sales.invoice_numbers IS 'Descending';
 ALTER TABLE sales.customers OWNER TO dump_owner;
 GRANT USAGE ON SCHEMA sales TO "dump reader";
 GRANT SELECT, INSERT ON sales.customers TO "dump reader";

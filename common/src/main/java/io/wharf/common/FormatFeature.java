@@ -5,6 +5,7 @@ public enum FormatFeature {
     STORED_INDEXES(2, "a stored index"),
     LOCKS(2, "a lock or an exported snapshot"),
     SEQUENCES(2, "a change of a sequence"),
+    OBJECT_COMMENTS(2, "a comment on a schema, an index or a constraint"),
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),

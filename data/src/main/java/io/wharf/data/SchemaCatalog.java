@@ -45,4 +45,9 @@ public interface SchemaCatalog {
 
     /** Returns the owners and grants. An object without an entry has the default list of its kind. */
     Map<AccessKey, AccessList> getAccessLists();
+
+    /** Returns the comments on schemas, indexes and constraints. A comment that was removed may have an empty text. */
+    default Map<CommentKey, String> getComments() {
+        return Map.of();
+    }
 }

@@ -26,4 +26,7 @@ public sealed interface SchemaChange {
 
     /** Changes nothing. It is error 40001 if the object has a list whose owner is not {@code owner}. */
     record RequireOwner(AccessKey key, @Nullable String owner) implements SchemaChange {}
+
+    /** An empty {@code text} stands for no comment. It is error 40001 if the object does not exist. */
+    record SetComment(CommentKey key, String text) implements SchemaChange {}
 }

@@ -31,11 +31,13 @@ public record SequenceDefinition(
     public record OwningColumn(long tableId, int columnId) {}
 
     public static SequenceDefinition describeIdentity(TableDefinition table, Identity identity, String name) {
-        // Stored defaults refer to this id, so its formula is part of the format.
+        // Stored defaults refer to this id, so its formula is part of the format. The stored sequence of a former
+        // serial column keeps
+        // the id, so that of an identity on the same column must differ.
         long id = Hashing.murmur3_128()
                         .newHasher()
                         .putLong(table.id())
-                        .putInt(identity.columnId())
+                        .putInt(identity.kind() == Identity.Kind.SERIAL ? identity.columnId() : -identity.columnId())
                         .hash()
                         .asLong()
                 >>> 1;

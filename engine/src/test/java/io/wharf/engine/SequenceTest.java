@@ -86,4 +86,17 @@ class SequenceTest extends AccessTestBase {
         first.execute("DROP SCHEMA moved CASCADE");
         assertThat(local.query("SELECT * FROM pg_sequence")).isEmpty();
     }
+
+    @Test
+    void formerSerialColumnKeepsItsSequenceBesideAnIdentityUntilARestore() {
+        local.execute("CREATE TABLE items (id serial)");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TABLE items ALTER id DROP DEFAULT, ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 50)");
+        assertThat(local.query("SELECT nextval(seqrelid) FROM pg_sequence ORDER BY seqstart"))
+                .containsExactly("1", "50");
+
+        local.execute("RESTORE TABLE items TO VERSION AS OF " + version);
+        assertThat(local.query("SELECT sequencename FROM pg_sequences")).containsExactly("items_id_seq");
+        assertThat(local.queryValue(INSERT)).isEqualTo("2");
+    }
 }

@@ -72,9 +72,14 @@ class SessionRoleTest extends AccessTestBase {
                 "ALTER ROLE :first SET app.tenant = 1",
                 "ALTER ROLE :first SET ROLE :second",
                 "CREATE SCHEMA AUTHORIZATION :second",
+                "COMMENT ON SCHEMA public IS NULL",
+                "COMMENT ON INDEX accounts_pkey IS NULL",
+                "COMMENT ON CONSTRAINT accounts_pkey ON accounts IS NULL",
+                "ALTER TABLE accounts ADD CHECK (balance > 0)",
+                "ALTER TABLE accounts ALTER id ADD GENERATED ALWAYS AS IDENTITY",
                 "CREATE DATABASE forbidden OWNER :second"
             })
-    void statementOnAnotherRoleIsDenied(String sql) {
+    void statementOnAnotherRoleOrItsObjectIsDenied(String sql) {
         local.execute(expandNames("ALTER ROLE :first CREATEDB"));
         first.expectError(expandNames(sql), "42501");
     }

@@ -41,7 +41,7 @@ class ClientToolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"test_asyncpg.py", "test_psycopg.py", "test_sqlalchemy_pandas.py"})
+    @ValueSource(strings = {"test_asyncpg.py", "test_migrations.py", "test_psycopg.py", "test_sqlalchemy_pandas.py"})
     void pythonScriptPasses(String scriptName) {
         runScript(Programs.getToolProgram("WHARF_PYTHON_BIN", "python"), scriptName);
     }

@@ -103,7 +103,10 @@ final class SequenceChanges {
     private void updateImplicitSequence(
             TableDefinition table, Identity identity, @Nullable TableDefinition replacement) {
         if (replacement != null
-                && replacement.identities().stream().anyMatch(other -> other.columnId() == identity.columnId())) {
+                && replacement.identities().stream()
+                        .anyMatch(other -> other.columnId() == identity.columnId()
+                                && (other.kind() == Identity.Kind.SERIAL)
+                                        == (identity.kind() == Identity.Kind.SERIAL))) {
             return;
         }
         SequenceDefinition sequence = RelationIndex.of(catalog).getSequence(table, identity);
@@ -122,6 +125,13 @@ final class SequenceChanges {
     private void updateOwnedSequence(SequenceDefinition sequence, @Nullable RelationDefinition table) {
         if (table == null || !hasOwningColumn(table, sequence)) {
             addChange(new SchemaChange.DropRelation(sequence.id()));
+        } else if (table instanceof TableDefinition restored
+                && restored.identities().stream()
+                        .anyMatch(identity -> SequenceDefinition.describeIdentity(restored, identity, "")
+                                        .id()
+                                == sequence.id())) {
+            // RESTORE TABLE has made the column serial again, and so the sequence implicit.
+            changes.add(new SchemaChange.DropRelation(sequence.id()));
         } else if (!table.schemaName().equals(sequence.schemaName())) {
             changes.add(new SchemaChange.AlterRelation(sequence.withName(table.schemaName(), sequence.name())));
         }

@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
@@ -282,6 +283,13 @@ final class StatementChecker {
                 requireSchemaUsage(relation);
                 if (!ownsSchema(relation.schemaName())) {
                     requireOwnership(relation);
+                }
+            }
+            case SchemaChange.SetComment(CommentKey key, String _) -> {
+                if (key.kind() == CommentKey.Kind.SCHEMA) {
+                    requireSchemaOwnership(key.name());
+                } else {
+                    checkAlteration(getRelation(catalog, key.tableId()), commandTag);
                 }
             }
             case SchemaChange.TruncateTable(long id) -> {

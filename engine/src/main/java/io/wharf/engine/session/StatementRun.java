@@ -5,6 +5,7 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
@@ -203,6 +204,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
                         session.services.commitService().getEnvironment().getClusterFormat())));
         if (change.isPresent() && change.get().changes().stream().anyMatch(SequenceEncoding::usesSequences)) {
             session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
+        }
+        if (change.isPresent() && change.get().changes().stream().anyMatch(SchemaChange.SetComment.class::isInstance)) {
+            session.services.commitService().requireFeature(FormatFeature.OBJECT_COMMENTS);
         }
         if (command instanceof AccessEdit) {
             lastEditUser = access.getPrincipal();

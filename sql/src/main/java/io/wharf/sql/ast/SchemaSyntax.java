@@ -1,5 +1,6 @@
 package io.wharf.sql.ast;
 
+import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import java.util.List;
@@ -164,6 +165,10 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             String text) implements SchemaSyntax {}
 
     record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+            implements SchemaSyntax {}
+
+    /** COMMENT ON a schema, an index or a constraint. {@code relationName} is that of the index, or of the constraint's table. */
+    record ObjectComment(CommentKey.Kind kind, String name, QualifiedName relationName, String text)
             implements SchemaSyntax {}
 
     record Truncate(List<QualifiedName> names, boolean restartsIdentities) implements SchemaSyntax {}

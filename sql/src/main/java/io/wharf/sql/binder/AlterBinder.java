@@ -64,6 +64,9 @@ final class AlterBinder {
         }
         Command.ChangeSchema change = new Command.ChangeSchema(
                 "ALTER " + alter.kind(), changes.stream().distinct().toList(), notices);
+        if (alter.alterations().getFirst() instanceof SchemaSyntax.RenameConstraint rename) {
+            return CommentBinder.keepComments(catalog, change, rename.constraintName(), rename.newName());
+        }
         return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
     }
 

@@ -99,6 +99,7 @@ public final class Binder {
             case SchemaSyntax.RenameIndex rename -> new IndexBinder(context).bindRename(rename);
             case SchemaSyntax.DropIndex drop -> new IndexBinder(context).bindDrop(drop);
             case SchemaSyntax.Comment comment -> CommentBinder.bindComment(context, comment);
+            case SchemaSyntax.ObjectComment comment -> CommentBinder.bindObjectComment(context, comment);
             case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);

@@ -169,7 +169,8 @@ final class IndexBinder {
     Command bindRename(SchemaSyntax.RenameIndex rename) {
         findTable(rename.name(), rename.ifExists(), SqlState.UNDEFINED_TABLE)
                 .ifPresent(table -> editTable(table).renameIndex(rename.name().getLastPart(), rename.newName()));
-        return createCommand("ALTER INDEX");
+        return CommentBinder.keepComments(
+                catalog, createCommand("ALTER INDEX"), rename.name().getLastPart(), rename.newName());
     }
 
     Command bindDrop(SchemaSyntax.DropIndex drop) {
@@ -207,7 +208,7 @@ final class IndexBinder {
     }
 
     /** Returns the table of the index {@code name}. If there is none, fails with {@code missingState} unless {@code ifExists}. */
-    private Optional<TableDefinition> findTable(QualifiedName name, boolean ifExists, SqlState missingState) {
+    Optional<TableDefinition> findTable(QualifiedName name, boolean ifExists, SqlState missingState) {
         String schemaName = context.getRelations().findSchemaName(name);
         String indexName = name.getLastPart();
         Optional<RelationDefinition> owner = (schemaName == null
@@ -232,7 +233,7 @@ final class IndexBinder {
         return buildersByTableId.computeIfAbsent(table.id(), _ -> new TableBuilder(context, table));
     }
 
-    private Command createCommand(String commandTag) {
+    private Command.ChangeSchema createCommand(String commandTag) {
         return new Command.ChangeSchema(
                 commandTag,
                 buildersByTableId.values().stream()

@@ -5,9 +5,11 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Keywords;
-import io.wharf.sql.parser.LiteralReplacement;
+import io.wharf.sql.parser.Parser;
+import io.wharf.sql.parser.RelationRenaming;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -27,6 +29,8 @@ public final class ViewTexts {
     private final ViewDefinition view;
     private final BindEnvironment environment;
     private final Set<TableSyntax.NamedTable> references = new HashSet<>();
+
+    private final Set<String> newAliases = new HashSet<>();
 
     private ViewTexts(ViewDefinition view, BindEnvironment environment) {
         this.view = view;
@@ -60,10 +64,11 @@ public final class ViewTexts {
         Map<Integer, String> textsByOffset = new HashMap<>();
         for (TableSyntax.NamedTable reference : references) {
             ViewDependencies.findDependency(view, reference.name())
-                    .ifPresent(dependency -> textsByOffset.put(
-                            reference.name().offset(), formatReference(reference, dependency, restoresColumns)));
+                    .map(dependency -> formatReference(reference, dependency, restoresColumns))
+                    .filter(text -> !text.equals(ViewDependencies.formatName(reference.name())))
+                    .ifPresent(text -> textsByOffset.put(reference.name().offset(), text));
         }
-        String sql = LiteralReplacement.replaceNames(view.querySql(), textsByOffset);
+        String sql = RelationRenaming.renameRelations(view.querySql(), textsByOffset, newAliases, this::renameLiteral);
         List<String> columnNames = Field.getColumnNames(view);
         return original.names().equals(columnNames)
                 ? sql
@@ -97,12 +102,7 @@ public final class ViewTexts {
     private String formatReference(
             TableSyntax.NamedTable reference, ViewDefinition.Dependency dependency, boolean restoresColumns) {
         RelationDefinition relation = getRelation(dependency);
-        boolean needsSchema = reference.name().getQualifier() != null
-                || !relation.name().equals(reference.name().getLastPart())
-                || !SystemCatalog.searchRelation(environment.catalog(), environment.searchPath(), relation.name())
-                        .equals(Optional.of(relation));
-        String sql = (needsSchema ? Keywords.quoteIdentifier(relation.schemaName()) + "." : "")
-                + Keywords.quoteIdentifier(relation.name());
+        String sql = formatCurrentName(reference.name(), relation);
         if (restoresColumns && hasChangedColumns(dependency)) {
             sql = dependency.columns().stream()
                     .map(column -> formatColumn(column, relation))
@@ -110,9 +110,31 @@ public final class ViewTexts {
         } else if (relation.name().equals(reference.name().getLastPart())) {
             return sql;
         }
+        if (reference.alias() == null) {
+            newAliases.add(reference.name().getLastPart());
+        }
         return reference.alias() != null
                 ? sql
                 : sql + " AS " + Keywords.quoteIdentifier(reference.name().getLastPart());
+    }
+
+    private String renameLiteral(String value) {
+        if (value.matches("\\d+|-")) {
+            return value;
+        }
+        QualifiedName name = Parser.parseName(value);
+        return ViewDependencies.findDependency(view, name)
+                .map(dependency -> formatCurrentName(name, getRelation(dependency)))
+                .orElse(value);
+    }
+
+    private String formatCurrentName(QualifiedName writtenName, RelationDefinition relation) {
+        boolean needsSchema = writtenName.getQualifier() != null
+                || !SystemCatalog.searchRelation(
+                                environment.catalog(), environment.searchPath(), writtenName.getLastPart())
+                        .equals(Optional.of(relation));
+        return (needsSchema ? Keywords.quoteIdentifier(relation.schemaName()) + "." : "")
+                + Keywords.quoteIdentifier(relation.name());
     }
 
     /** A dropped column is one that the view does not use; it only keeps its position. */

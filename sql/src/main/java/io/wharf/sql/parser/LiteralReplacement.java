@@ -6,7 +6,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces string literals and names in the stored text of a query or expression. */
+/** Replaces string literals in the stored text of a query or expression. */
 public final class LiteralReplacement {
     private LiteralReplacement() {}
 
@@ -42,23 +42,6 @@ public final class LiteralReplacement {
             if (text != null) {
                 result.append(sql, copiedOffset, token.offset()).append(text);
                 copiedOffset = token.endOffset();
-            }
-        }
-        return result.append(sql, copiedOffset, sql.length()).toString();
-    }
-
-    /** Replaces the dotted name at each offset of {@code sql} with its text in {@code textsByOffset}. */
-    public static String replaceNames(String sql, Map<Integer, String> textsByOffset) {
-        TokenStream tokens = new TokenStream(sql);
-        StringBuilder result = new StringBuilder();
-        int copiedOffset = 0;
-        while (tokens.peek().kind() != TokenKind.END) {
-            Token token = tokens.next();
-            String text = textsByOffset.get(token.offset());
-            if (text != null) {
-                tokens.parseNameSuffix(token.text(), token.offset());
-                result.append(sql, copiedOffset, token.offset()).append(text);
-                copiedOffset = tokens.getEndOffset();
             }
         }
         return result.append(sql, copiedOffset, sql.length()).toString();

@@ -2,6 +2,7 @@ package io.wharf.sql.parser;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CommentKey;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
@@ -241,13 +242,27 @@ final class SchemaParser {
         return new SchemaSyntax.Truncate(names, restartsIdentities);
     }
 
+    private String parseCommentText() {
+        tokens.expect("is");
+        return tokens.accept("null") ? "" : tokens.expectKind(TokenKind.STRING).text();
+    }
+
     StatementSyntax parseComment() {
         tokens.expect("on");
+        for (CommentKey.Kind kind : CommentKey.Kind.values()) {
+            if (tokens.accept(kind.name().toLowerCase(Locale.ROOT))) {
+                QualifiedName name = kind == CommentKey.Kind.INDEX ? tokens.parseQualifiedName() : parseSchemaName();
+                QualifiedName relationName = name;
+                if (kind == CommentKey.Kind.CONSTRAINT) {
+                    tokens.expect("on");
+                    relationName = tokens.parseQualifiedName();
+                }
+                return new SchemaSyntax.ObjectComment(kind, name.getLastPart(), relationName, parseCommentText());
+            }
+        }
         ObjectKind kind = tokens.accept("column") ? null : parseRelationKind("COMMENT ON");
         QualifiedName name = tokens.parseQualifiedName();
-        tokens.expect("is");
-        String text =
-                tokens.accept("null") ? "" : tokens.expectKind(TokenKind.STRING).text();
+        String text = parseCommentText();
         if (kind != null) {
             return new SchemaSyntax.Comment(kind, name, null, text);
         } else if (name.getQualifier() == null) {

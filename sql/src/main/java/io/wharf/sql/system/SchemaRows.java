@@ -53,19 +53,6 @@ final class SchemaRows {
                                         Map.of("oid", ObjectIdentifiers.getSchemaOid(name), "nspname", name)),
                                 "nspowner",
                                 "nspacl"));
-        if (catalog.getSchemaNames().contains("public")) {
-            addRow(
-                    "pg_description",
-                    Map.of(
-                            "objoid",
-                            ObjectIdentifiers.getSchemaOid("public"),
-                            "classoid",
-                            oids.getSystemTableOid("pg_namespace"),
-                            "objsubid",
-                            0,
-                            "description",
-                            "standard public schema"));
-        }
         Stream.concat(
                         relations.getSequences().stream(),
                         oids.getRelations().stream().filter(relation -> !(relation instanceof SequenceDefinition)))
@@ -79,6 +66,10 @@ final class SchemaRows {
     }
 
     List<Map<String, Object>> listRows(String tableName) {
+        if (tableName.equals("pg_description")) {
+            return new DescriptionRows(catalog, oids)
+                    .listRows(this::isListed, listRows("pg_class"), listRows("pg_constraint"));
+        }
         if (tableName.equals("pg_depend")) {
             DependencyRows dependencies = new DependencyRows(catalog, oids);
             catalog.getRelations().stream()
@@ -218,18 +209,6 @@ final class SchemaRows {
     private void addRelation(RelationDefinition relation) {
         long oid = oids.getRelationOid(relation);
 
-        relation.comments()
-                .forEach((columnId, text) -> addRow(
-                        "pg_description",
-                        Map.of(
-                                "objoid",
-                                oid,
-                                "classoid",
-                                oids.getSystemTableOid("pg_class"),
-                                "objsubid",
-                                ObjectIdentifiers.getColumnNumber(relation, columnId),
-                                "description",
-                                text)));
         switch (relation) {
             case SequenceDefinition sequence -> addSequence(sequence, oid);
             case ViewDefinition view -> {
@@ -294,7 +273,8 @@ final class SchemaRows {
                         options.maxValue(),
                         "seqmin",
                         options.minValue()));
-        if (sequence.owningColumn() != null) {
+        if (sequence.owningColumn() != null
+                && (sequence.implicit() || !sequenceNamesByColumn.containsKey(sequence.owningColumn()))) {
             sequenceNamesByColumn.put(sequence.owningColumn(), qualifyName(sequence, sequence.name()));
         }
     }

@@ -159,6 +159,7 @@ CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
 CREATE TABLE pg_operator (
     oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprleft oid, oprright oid, oprcode oid);
 CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
+CREATE TABLE pg_parameter_acl (oid oid, parname text, paracl text[]);
 CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int, provider text, label text);
 CREATE TABLE pg_seclabel (objoid oid, classoid oid, objsubid int, provider text, label text);
 CREATE TABLE pg_shseclabel (objoid oid, classoid oid, provider text, label text);

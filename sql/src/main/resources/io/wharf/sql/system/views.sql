@@ -8,7 +8,7 @@ SELECT oid, collname, 11::oid AS collnamespace, (SELECT min(typowner) FROM pg_ty
 FROM (VALUES (100::oid, 'default'::name), (950, 'C'), (951, 'POSIX')) collations (oid, collname);
 
 CREATE VIEW pg_tablespace AS
-SELECT 1663::oid AS oid, 'pg_default'::name AS spcname, 0::oid AS spcowner, NULL::text[] AS spcacl;
+SELECT 1663::oid AS oid, 'pg_default'::name AS spcname, 0::oid AS spcowner, NULL::text[] AS spcacl, NULL::text[] AS spcoptions;
 
 CREATE VIEW pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper,

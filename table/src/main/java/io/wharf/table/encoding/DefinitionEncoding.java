@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
@@ -14,6 +15,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.proto.ColumnRecord;
+import io.wharf.table.proto.CommentRecord;
 import io.wharf.table.proto.RelationRecord;
 import io.wharf.table.proto.SchemaChangeRecord;
 import io.wharf.table.proto.TypeRecord;
@@ -235,6 +237,8 @@ public final class DefinitionEncoding {
                         .map(AccessEncoding::encodeList)
                         .ifPresent(stored::setReplacement);
             }
+            case SchemaChange.SetComment(CommentKey key, String text) ->
+                builder.setSetComment(encodeComment(key, text));
             case SchemaChange.RequireOwner require -> {
                 builder.getRequireOwnerBuilder().setKey(AccessEncoding.encodeKey(require.key()));
                 Optional.ofNullable(require.owner()).ifPresent(builder.getRequireOwnerBuilder()::setOwner);
@@ -258,6 +262,7 @@ public final class DefinitionEncoding {
                         stored.hasExpected() ? AccessEncoding.decodeList(stored.getExpected()) : null,
                         stored.hasReplacement() ? AccessEncoding.decodeList(stored.getReplacement()) : null);
             }
+            case SET_COMMENT -> decodeComment(change.getSetComment());
             case REQUIRE_OWNER -> {
                 SchemaChangeRecord.RequireOwner stored = change.getRequireOwner();
                 yield new SchemaChange.RequireOwner(
@@ -266,6 +271,21 @@ public final class DefinitionEncoding {
             case CHANGE_NOT_SET ->
                 throw new WharfException(SqlState.DATA_CORRUPTED, "schema change has an unknown kind");
         };
+    }
+
+    public static CommentRecord encodeComment(CommentKey key, String text) {
+        return CommentRecord.newBuilder()
+                .setKind(key.kind().name())
+                .setTableId(key.tableId())
+                .setName(key.name())
+                .setText(text)
+                .build();
+    }
+
+    public static SchemaChange decodeComment(CommentRecord comment) {
+        return new SchemaChange.SetComment(
+                new CommentKey(CommentKey.Kind.valueOf(comment.getKind()), comment.getTableId(), comment.getName()),
+                comment.getText());
     }
 
     private static ColumnRecord encodeColumn(ColumnDefinition column) {

@@ -7,6 +7,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.TableStorage;
@@ -91,7 +92,8 @@ public final class Checkpoint {
                 .setFormatVersion(FormatVersions.CHECKPOINT_WITHOUT_INDEXES)
                 .setVersion(state.getVersion())
                 .addAllSchemaNames(catalog.getSchemaNames());
-        if (SequenceEncoding.usesSequences(catalog)) {
+        catalog.getComments().forEach((key, text) -> root.addComments(DefinitionEncoding.encodeComment(key, text)));
+        if (SequenceEncoding.usesSequences(catalog) || root.getCommentsCount() > 0) {
             root.setFormatVersion(FormatVersions.CHECKPOINT);
         }
         catalog.getAccessLists()
@@ -161,6 +163,9 @@ public final class Checkpoint {
             for (TableState table : storage.getIndexReaders().mapInParallel(group, Supplier::get)) {
                 state = state.withTable(table);
             }
+        }
+        for (SchemaChange comment : Lists.transform(root.getCommentsList(), DefinitionEncoding::decodeComment)) {
+            catalog = catalog.applyChange(comment);
         }
         for (StateCheckpoint.AccessEntry entry : root.getAccessEntriesList()) {
             catalog = catalog.withAccessList(

@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.CommentKey;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -30,6 +31,7 @@ import org.pcollections.TreePSet;
 /** A schema catalog whose versions share structure. */
 public final class PersistentCatalog implements SchemaCatalog {
     static final PersistentCatalog EMPTY = new PersistentCatalog(
+            HashTreePMap.empty(),
             TreePSet.empty(),
             HashTreePMap.empty(),
             HashTreePMap.empty(),
@@ -40,6 +42,7 @@ public final class PersistentCatalog implements SchemaCatalog {
     // The objects of a definition, its table state and its map entries, without the content of their strings.
     private static final long BYTES_PER_ENTRY = 1000;
     private static final long BYTES_PER_COLUMN = 160;
+    private static final long BYTES_PER_COMMENT = 200;
 
     private record QualifiedName(String schemaName, String relationName) {
         QualifiedName(RelationDefinition relation) {
@@ -55,9 +58,12 @@ public final class PersistentCatalog implements SchemaCatalog {
     private final PMap<Long, Long> definitionVersions;
 
     private final PMap<AccessKey, AccessList> accessLists;
+    private final PMap<CommentKey, String> comments;
+    /** Includes the comments. */
     private final long relationBytes;
 
     private PersistentCatalog(
+            PMap<CommentKey, String> comments,
             PSet<String> schemaNames,
             PMap<QualifiedName, RelationDefinition> relationsByName,
             PMap<Long, RelationDefinition> relationsById,
@@ -70,6 +76,7 @@ public final class PersistentCatalog implements SchemaCatalog {
         this.relationsById = relationsById;
         this.definitionVersions = definitionVersions;
         this.accessLists = accessLists;
+        this.comments = comments;
     }
 
     @Override
@@ -95,6 +102,11 @@ public final class PersistentCatalog implements SchemaCatalog {
     @Override
     public Map<AccessKey, AccessList> getAccessLists() {
         return accessLists;
+    }
+
+    @Override
+    public Map<CommentKey, String> getComments() {
+        return comments;
     }
 
     long estimateHeapBytes() {
@@ -126,16 +138,19 @@ public final class PersistentCatalog implements SchemaCatalog {
     PersistentCatalog applyChange(SchemaChange change) {
         return switch (change) {
             case SchemaChange.CreateSchema create -> createSchema(create.schemaName());
-            case SchemaChange.DropSchema drop -> dropSchema(drop.schemaName());
+            case SchemaChange.DropSchema drop ->
+                dropSchema(drop.schemaName()).withComment(CommentKey.createForSchema(drop.schemaName()), null);
             case SchemaChange.CreateRelation create -> addRelation(create.definition(), 0);
             case SchemaChange.AlterRelation alter ->
-                removeSequenceLists(alter.definition().id(), alter.definition()).replaceRelation(alter.definition());
+                removeDependentEntries(alter.definition().id(), alter.definition())
+                        .replaceRelation(alter.definition());
             case SchemaChange.DropRelation drop ->
-                removeSequenceLists(drop.relationId(), null)
+                removeDependentEntries(drop.relationId(), null)
                         .removeRelation(drop.relationId())
                         .withAccessList(new AccessKey.Relation(drop.relationId()), null);
             case SchemaChange.TruncateTable truncate -> replaceRelation(getRelation(truncate.tableId()));
             case SchemaChange.ReplaceAccessList replace -> replaceAccessList(replace);
+            case SchemaChange.SetComment(CommentKey key, String text) -> setComment(key, text);
             case SchemaChange.RequireOwner require -> requireOwner(require);
         };
     }
@@ -163,6 +178,7 @@ public final class PersistentCatalog implements SchemaCatalog {
                     SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation.name()));
         }
         return new PersistentCatalog(
+                comments,
                 schemaNames,
                 relationsByName.plus(name, relation),
                 relationsById.plus(relation.id(), relation),
@@ -176,6 +192,7 @@ public final class PersistentCatalog implements SchemaCatalog {
             throw new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(schemaName));
         }
         return new PersistentCatalog(
+                comments,
                 schemaNames.plus(schemaName),
                 relationsByName,
                 relationsById,
@@ -187,6 +204,7 @@ public final class PersistentCatalog implements SchemaCatalog {
     /** Removes the entry if {@code accessList} is null. */
     PersistentCatalog withAccessList(AccessKey key, @Nullable AccessList accessList) {
         return new PersistentCatalog(
+                comments,
                 schemaNames,
                 relationsByName,
                 relationsById,
@@ -211,12 +229,18 @@ public final class PersistentCatalog implements SchemaCatalog {
         return withAccessList(change.key(), change.replacement());
     }
 
-    /** Removes the grants on the implicit sequences that {@code replacement} lacks. */
-    private PersistentCatalog removeSequenceLists(long relationId, @Nullable RelationDefinition replacement) {
+    /** Removes the grants and comments of the implicit sequences, indexes and constraints that {@code replacement} lacks. */
+    private PersistentCatalog removeDependentEntries(long relationId, @Nullable RelationDefinition replacement) {
         PersistentCatalog result = this;
         for (AccessKey key :
                 Sets.difference(listSequenceKeys(relationsById.get(relationId)), listSequenceKeys(replacement))) {
             result = result.withAccessList(key, null);
+        }
+        if (!comments.isEmpty()) {
+            for (CommentKey key : Sets.difference(
+                    CommentKey.listKeys(relationsById.get(relationId)), CommentKey.listKeys(replacement))) {
+                result = result.withComment(key, null);
+            }
         }
         return result;
     }
@@ -227,6 +251,33 @@ public final class PersistentCatalog implements SchemaCatalog {
                         .map(identity -> new AccessKey.ColumnSequence(table.id(), identity.columnId()))
                         .collect(Collectors.toSet())
                 : Set.of();
+    }
+
+    private PersistentCatalog setComment(CommentKey key, String text) {
+        boolean objectExists = key.kind() == CommentKey.Kind.SCHEMA
+                ? schemaNames.contains(key.name())
+                : CommentKey.listKeys(relationsById.get(key.tableId())).contains(key);
+        if (!objectExists) {
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE, "\"%s\" has been dropped or renamed".formatted(key.name()));
+        }
+        return withComment(key, text);
+    }
+
+    /** Removes the entry if {@code text} is null. */
+    private PersistentCatalog withComment(CommentKey key, @Nullable String text) {
+        return new PersistentCatalog(
+                text == null ? comments.minus(key) : comments.plus(key, text),
+                schemaNames,
+                relationsByName,
+                relationsById,
+                definitionVersions,
+                accessLists,
+                relationBytes + estimateCommentBytes(text) - estimateCommentBytes(comments.get(key)));
+    }
+
+    private static long estimateCommentBytes(@Nullable String text) {
+        return text == null ? 0 : BYTES_PER_COMMENT + text.length();
     }
 
     private PersistentCatalog requireOwner(SchemaChange.RequireOwner requirement) {
@@ -250,6 +301,7 @@ public final class PersistentCatalog implements SchemaCatalog {
                         key instanceof AccessKey.DefaultPrivileges defaults && schemaName.equals(defaults.schemaName()))
                 .toList();
         return new PersistentCatalog(
+                comments,
                 schemaNames.minus(schemaName),
                 relationsByName,
                 relationsById,
@@ -264,6 +316,7 @@ public final class PersistentCatalog implements SchemaCatalog {
 
     private PersistentCatalog removeRelation(long relationId) {
         return new PersistentCatalog(
+                comments,
                 schemaNames,
                 relationsByName.minus(new QualifiedName(getRelation(relationId))),
                 relationsById.minus(relationId),

@@ -280,7 +280,10 @@ public final class Workspace {
     public TransactionChanges toChanges() {
         TransactionChanges.Builder changes = encodePreconditions();
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
-        if (!schemaChanges.isEmpty() && schemaChanges.stream().anyMatch(SequenceEncoding::usesSequences)) {
+        if (!schemaChanges.isEmpty()
+                && schemaChanges.stream()
+                        .anyMatch(change ->
+                                change instanceof SchemaChange.SetComment || SequenceEncoding.usesSequences(change))) {
             changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
         }
         stagedTables.forEach(

@@ -1,0 +1,47 @@
+"""Schema migrations of Alembic and Django against the server that the PG* environment variables name."""
+
+import os
+import unittest
+
+import django
+import sqlalchemy as sa
+from alembic.migration import MigrationContext
+from alembic.operations import Operations
+from django import conf
+from django.core.management import call_command
+
+
+class MigrationTest(unittest.TestCase):
+    def test_alembic_adds_defaults_checks_and_identities_to_existing_rows(self):
+        engine = sa.create_engine("postgresql+psycopg://")
+        self.addCleanup(engine.dispose)
+        with engine.begin() as connection:
+            operations = Operations(MigrationContext.configure(connection))
+            table = operations.create_table("crates", sa.Column("weight", sa.Integer))
+            operations.bulk_insert(table, [{"weight": 1}, {"weight": 2}])
+            operations.add_column("crates", sa.Column("id", sa.Integer, sa.Identity(start=10)))
+            operations.add_column("crates", sa.Column("created", sa.DateTime, server_default=sa.func.now()))
+            operations.create_check_constraint("positive_weight", "crates", "weight > 0")
+        with engine.connect() as connection:
+            self.assertEqual(connection.exec_driver_sql("SELECT sum(id), count(created) FROM crates").one(), (21, 2))
+            self.assertEqual(sa.inspect(connection).get_columns("crates")[1]["identity"]["start"], 10)
+            with self.assertRaises(sa.exc.IntegrityError):
+                connection.exec_driver_sql("INSERT INTO crates VALUES (0)")
+
+    def test_django_migrates_applications_without_foreign_keys(self):
+        conf.settings.configure(
+            DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": os.environ["PGDATABASE"]}},
+            INSTALLED_APPS=["django.contrib.contenttypes", "django.contrib.sessions", "django.contrib.sites"],
+            SITE_ID=5,
+        )
+        django.setup()
+        from django.contrib.sites.models import Site
+
+        # It inserts the site SITE_ID, and then calls setval.
+        call_command("migrate", verbosity=0)
+        self.assertEqual(Site.objects.create(domain="wharf.example").id, 6)
+        call_command("migrate", "sites", "zero", verbosity=0)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,56 @@
+package io.wharf.sql.parser;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Replaces the names of relations in the stored text of a query. */
+public final class RelationRenaming {
+    private RelationRenaming() {}
+
+    /**
+     * Returns {@code sql} with the new names.
+     *
+     * @param itemsByOffset the FROM item that replaces the dotted name at each offset of {@code sql}
+     * @param newAliases the names of relations that become aliases, and so can no longer follow a schema in a column reference
+     * @param renameLiteral maps the value of each literal that is cast to regclass
+     */
+    public static String renameRelations(
+            String sql,
+            Map<Integer, String> itemsByOffset,
+            Set<String> newAliases,
+            UnaryOperator<String> renameLiteral) {
+        TokenStream tokens = new TokenStream(sql);
+        StringBuilder result = new StringBuilder();
+        int copiedOffset = 0;
+        while (tokens.peek().kind() != TokenKind.END) {
+            int startOffset = tokens.getOffset();
+            // TABLE allows no alias, and ONLY no subquery.
+            String prefix = tokens.accept("table") ? "SELECT * FROM " : "";
+            tokens.accept("only");
+            Token token = tokens.isAtStatementEnd() ? tokens.peek() : tokens.next();
+            String replacement = null;
+            if (itemsByOffset.containsKey(token.offset())) {
+                tokens.parseNameSuffix(token.text(), token.offset());
+                tokens.accept("*");
+                replacement = prefix + itemsByOffset.get(token.offset());
+            } else if (token.kind() == TokenKind.STRING && isAtRegclassCast(tokens)) {
+                replacement = "'" + renameLiteral.apply(token.text()).replace("'", "''") + "'";
+            } else if (tokens.peek(2).matches(".")
+                    && newAliases.contains(tokens.peek(1).text())
+                    && tokens.accept(".")) {
+                replacement = "";
+            }
+            if (replacement != null) {
+                result.append(sql, copiedOffset, startOffset).append(replacement);
+                copiedOffset = tokens.getEndOffset();
+            }
+        }
+        return result.append(sql, copiedOffset, sql.length()).toString();
+    }
+
+    private static boolean isAtRegclassCast(TokenStream tokens) {
+        return (tokens.isAt("::") || tokens.isAt("as"))
+                && tokens.peek(tokens.peek(1).matches("pg_catalog") ? 3 : 1).matches("regclass");
+    }
+}
