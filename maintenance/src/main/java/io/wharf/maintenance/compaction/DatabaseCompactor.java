@@ -5,6 +5,7 @@ import com.google.common.base.Ticker;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -94,10 +95,15 @@ final class DatabaseCompactor {
     private final RewritePool indexPool;
     private final RewriteFailures failures;
     private final Ticker ticker;
+    private final ClusterFormat clusterFormat;
     private final long maxTailBytes;
     private final AtomicLong committedVersion = new AtomicLong();
     private Map<Long, TableProgress> tables = Map.of();
     private long inspectedVersion = -1;
+
+    /** A raise of the cluster format makes the builds of declared indexes due, also in an idle database. */
+    private int inspectedFormatVersion;
+
     private boolean workPending;
 
     DatabaseCompactor(
@@ -115,12 +121,14 @@ final class DatabaseCompactor {
         this.compactionPool = compactionPool;
         this.indexPool = indexPool;
         this.ticker = environment.ticker();
+        this.clusterFormat = environment.tableStorage().getClusterFormat();
         this.maxTailBytes = environment.options().maxTailBytes();
     }
 
     /** Starts the tasks that are due. It does not touch the database if that is idle at {@code latestVersion}. */
     void scheduleWork(long latestVersion) {
-        if (!workPending && latestVersion <= inspectedVersion) {
+        int formatVersion = clusterFormat.getVersion();
+        if (!workPending && latestVersion <= inspectedVersion && formatVersion == inspectedFormatVersion) {
             return;
         }
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
@@ -136,6 +144,7 @@ final class DatabaseCompactor {
             // A database that has just changed is inspected again without waiting for its owner's next heartbeat.
             workPending = state.getVersion() > inspectedVersion;
             inspectedVersion = state.getVersion();
+            inspectedFormatVersion = formatVersion;
             tables.forEach((tableId, progress) -> inspectTable(state, tableId, progress));
         }
     }
