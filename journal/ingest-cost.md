@@ -60,3 +60,36 @@ warm-up, with all nodes and the client on one 8-core virtual machine:
 
 The difference in CPU is the compiler, which is still at work after a minute. It may explain the loss with the default warm-up of
 10 s, where a group has one or two cores of its own. That was not tested.
+
+## Shared plans, allocation and flush sizes
+
+A pgjdbc client and all nodes shared 4 cores of an overloaded machine. It offered 220,000 rows/s in commits of 500: 40% `COPY`, and 20% each of literal INSERTs, bound INSERTs and
+bound upserts with untyped NULLs. The heaps were 6 GB for ingest and 3 GB for maintenance. Three alternating runs of 16 s after 25 s of warm-up; CPU µs a row, without the JIT compiler.
+The client saw no error, and did not check the rows.
+
+| Build, each with the earlier changes | Thousand rows/s | Ingest | Maintenance | One storage node |
+|---|---|---|---|---|
+| 9d61dbd5 | 112, 86, 101 | 18.6, 21.4, 19.9 | 2.5, 2.6, 2.3 | 1.6, 2.3, 1.8 |
+| [Shared plans](shared-plans.md), no head confirmation for `COPY` on the owner, and unrelated changes | 176, 154, 163 | 6.3, 6.6, 5.6 | 2.5, 2.6, 2.1 | 1.5, 1.4, 1.3 |
+| Less allocation | 170, 153, 203 | 6.1, 6.3, 5.3 | 2.2, 2.7, 2.1 | 1.6, 1.6, 1.3 |
+| Flushes by the owner's limit | 198, 185, 213 | 5.8, 5.7, 5.3 | 1.9, 1.4, 1.4 | 1.4, 1.2, 1.2 |
+
+- The confirmation was two quorum reads, and 8% of the ingest node under `COPY` alone. Skipping it on every node would need the input bytes for a second parse. The owner's head is stale only after a fence.
+- The ingest node allocated 2.8 KB for a row of about 150 bytes. Binary numerics now go straight to their vector, definition levels are bits, and a dictionary packs strings of under 8 bytes into their code.
+- Maintenance flushed at a quarter of the limit of its own heap, although the owner's limit is the one that refuses writes. Its files were then too small to be final, and were merged again.
+
+What remains is flat: no function has over 5%. Zstd takes 4% of the ingest node, and was kept because each byte is written on three replicas. ZGC takes 6%, and its method entry barriers 3%, although
+it collected only every 10 s. A likely cause is the serializing instruction in that barrier: `cpuid` took 5.6 µs on this virtual machine. That was not confirmed.
+
+## The first seconds of a load
+
+A new ingest node got 100,000 rows/s on a table of 10 million, on the same 4 cores. The worst latency of an upsert, in single runs:
+
+| Variant | Seconds |
+|---|---|
+| One key in ten from the whole table | 17, 19, 8.6 |
+| Only recent keys | 2.3 |
+| The first variant without the optimizing compiler; with 6 compiler threads | 8.0; 14 |
+
+So the stall comes mostly from loading the old rows' columns. In the run of 19 s, two small loops of those loads, `Bounds.computeBounds` and `PackedLongs.packBlock`, took up to 40% of the node's CPU after 14 s.
+In the run of 8.6 s, the compilation log shows both optimized within 0.5 s. We suspect that they otherwise stay in profiled code, whose counters all loader threads share. Nothing was changed.

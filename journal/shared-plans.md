@@ -33,3 +33,22 @@ so a prepared statement returns to its own plan after any DDL.
 - A `VALUES` subquery of `MERGE`, `UPDATE`, `DELETE` or `INSERT ... SELECT` gets its column types from all its rows. They are resolved from the scanned values, and select the
   template's plan. Binding had been a fifth of the CPU of such a `MERGE`. Only point writes use it, because the planner treats an input relation differently in other joins.
 - A single-row `UPDATE` whose NULLs move still needs a plan for each pattern. A statement now keeps up to 128 plans in 4 MiB, instead of 8.
+
+## Measurements
+
+CPU µs of the ingest node for a row or a statement, without the JIT compiler. A pgjdbc client and all nodes shared 4 cores of an overloaded machine. Rows had 14 columns, two of
+which were NULL in one row of eight. Single runs of 5 s; equal loads differed by up to 20%.
+
+| Load | 9d61dbd5 | After |
+|---|---|---|
+| INSERT of 500 rows of parameters; of 400 to 600; upsert of 500. The second column had a profiler attached | 42; 62; 47 | 12; 14; 18 |
+| Upsert of 100 rows into 5 of 200 columns, likewise | 345 | 117 |
+| `MERGE` from 500 rows of parameters | 33; 17 in another run | 19 |
+| JDBC batch of single rows; one row for each commit | 22; 641 | 24; 792 |
+| Lookup by key: prepared; with a new comment; with a literal | 169; 491; 333 | 180; 184; 314 |
+| Aggregate of 50 keys: prepared; with literals | 255; 776 | 236; 443 |
+
+Single rows gained nothing. Decoding is 2% of their profile, and the storage nodes were 11% slower in the same pair, so their loss may be noise.
+
+The literal lookup gained little because a text that had occurred twice got a plan of its own, and binding those was still a fifth of the CPU. Now a text keeps its
+constants only while no other text has its form. That gave 244 µs for the lookup and 343 for the aggregate.

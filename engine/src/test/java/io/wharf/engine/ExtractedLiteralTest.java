@@ -101,6 +101,13 @@ class ExtractedLiteralTest extends EngineTestBase {
         assertThat(local.execute(shared).rows()).isEmpty();
     }
 
+    @Test
+    void recurringTextKeepsItsConstantsUntilOtherLiteralsOccur() {
+        assertThat(List.of(1, 1, 1, 2, 2, 1))
+                .map(id -> hasSharedPlan(local.prepare("SELECT balance FROM accounts WHERE id = " + id)))
+                .containsExactly(false, false, false, true, true, true);
+    }
+
     private static boolean hasSharedPlan(PreparedStatement statement) {
         return ((StatementHandle) statement)
                         .getLastPlan()

@@ -1,5 +1,6 @@
 package io.wharf.engine.statement;
 
+import com.google.common.base.Suppliers;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SqlSession;
@@ -10,11 +11,14 @@ import io.wharf.sql.binder.Binder;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.parser.ExtractedLiterals;
 import io.wharf.sql.parser.ParsedStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     private final ParsedStatement syntax;
     private final QueryExecutor executor;
+    private final Supplier<Optional<ExtractedLiterals>> literals;
     private final ReentrantLock bindLock = new ReentrantLock();
     private volatile List<BoundPlan> plans = List.of();
 
@@ -42,6 +47,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
         this.syntax = syntax;
         this.executor = executor;
+        this.literals = Suppliers.memoize(() -> Optional.ofNullable(ExtractedLiterals.tryExtract(syntax)));
     }
 
     public String getText() {
@@ -87,6 +93,11 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     /** Makes this uncached statement use the plans of {@code statement}, whose source is this one's text without the comments around it. */
     void sharePlansOf(SharedStatement statement) {
         uncommented = statement;
+    }
+
+    @Nullable
+    ExtractedLiterals findLiterals() {
+        return literals.get().orElse(null);
     }
 
     boolean isCached() {

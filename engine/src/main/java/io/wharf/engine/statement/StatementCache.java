@@ -104,13 +104,16 @@ public final class StatementCache {
 
     /** Returns the statement with the text of {@code literals}, or null unless another statement has had that form recently. */
     @Nullable
-    SharedStatement findRecurringForm(String databaseId, ExtractedLiterals literals) {
+    SharedStatement findRecurringForm(String databaseId, SharedStatement statement, ExtractedLiterals literals) {
         Key key = new Key(databaseId, literals.sql(), false);
         Entry cached = entries.getIfPresent(key);
         if (cached != null) {
             return cached.statements().getFirst();
         }
-        return recordText(key) ? addStatements(key, parseText(key.sql(), null)).getFirst() : null;
+        // A text that recurs has already recorded its form.
+        return !statement.isCached() && recordText(key)
+                ? addStatements(key, parseText(key.sql(), null)).getFirst()
+                : null;
     }
 
     private List<SharedStatement> addStatements(Key key, List<SharedStatement> statements) {

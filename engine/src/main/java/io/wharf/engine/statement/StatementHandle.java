@@ -86,9 +86,10 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
                                     cache.parseTemplate(databaseId, statement, rows), environment, columnTypes, history)
                             .tryAddRows(statement, environment, declaredTypes);
                 }
-            } else if (declaredTypes.isEmpty() && !statement.isCached()) {
-                ExtractedLiterals literals = ExtractedLiterals.tryExtract(statement.getSyntax());
-                SharedStatement form = literals == null ? null : cache.findRecurringForm(databaseId, literals);
+            } else if (declaredTypes.isEmpty()) {
+                ExtractedLiterals literals = statement.findLiterals();
+                SharedStatement form =
+                        literals == null ? null : cache.findRecurringForm(databaseId, statement, literals);
                 if (literals != null && form != null) {
                     handle = tryBindLiterals(
                             statement,
