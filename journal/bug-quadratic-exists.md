@@ -39,8 +39,12 @@ A model-run tester of the fixes found that such an EXISTS over a view with a sca
 of that subquery's row count called DuckDB's `error`, which is volatile, so DuckDB ran the new aggregation once for each outer row.
 The check is now a Java function.
 
-## A selective EXISTS above a large join (open)
+## A selective EXISTS above a large join
 
 A model-run tester found that `a JOIN b USING (k) WHERE EXISTS (... f.id = a.id)` computes the whole join before the `EXISTS`. With `a.id IN (SELECT ...)` it is fast.
 No fix was tried: applying every `EXISTS` first would run it for all rows of a large table that a selective join reduces.
 `QueryKnownIssuesTest.appliesSelectiveExistsBeforeLargeJoin` is expected to fail.
+
+**Later.** `SemiJoinLowering` turns such an `EXISTS` into `IN` if one equality correlates it, so that DuckDB orders it by cost. With 2 million rows on each side, a run that
+timed out after 19 CPU seconds takes 0.23. Where the join is the selective part, it took 110 ms instead of 190. Joins on `OR` now [accept keys that can fail](evaluation-order.md#join-keys-without-a-rerun),
+and a long `IN` list above an outer join is a binary search.

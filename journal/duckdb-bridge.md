@@ -46,3 +46,8 @@ Opening a connection takes 7 µs, so there is no connection pool here. `SELECT 1
 ## Risk
 
 A wrong assumption about a vector's layout would read arbitrary memory. So result types are compared with the expected types before any read, input vectors are checked before any write, and a test sends every type, with NULLs and extreme values, through a table, a Java function and a Parquet file.
+
+## Planning twice
+
+DuckDB 2.0.1 binds and optimizes a prepared query, and does both again at its start if it scans a table. Its source skips the first optimization if the query calls a function such as `now`.
+Adding that as an unused column of one scan gained nothing: 16 short queries, most from TPC-DS at scale 0.3, took 3,490 ms of CPU time with it and 3,420 without. It was not kept.

@@ -15,3 +15,9 @@ measured against RE2's.
 
 `patterns.grammar` generates ambiguous patterns. With 30 seeds, 9,000 patterns on 12 texts each, no capture differed from
 PostgreSQL 18's.
+
+## regexp_replace in DuckDB
+
+Extracting the host of 100,000 URLs with `^https?://(?:www\.)?([^/]+)/.*$` took 4,480 ms of CPU time. `RegexTemplates` passes the patterns for which RE2's choice equals PostgreSQL's to DuckDB,
+which takes 130 ms. A first guess was that a final `$` makes every optional string safe. It does not: PostgreSQL maximizes `a?(?:ab)?` as a whole. Calls with flags stay in Java.
+`replacements.grammar` compares both kinds with PostgreSQL.

@@ -93,6 +93,24 @@ class KeyJoinTest extends EngineTestBase {
                 .isEqualTo("15000");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET n = v.n FROM parsed v WHERE t.k = v.k",
+                "MERGE INTO t USING parsed v ON t.k = v.k WHEN MATCHED THEN UPDATE SET n = v.n WHEN NOT MATCHED AND v.k < 0 THEN INSERT VALUES (v.k, v.n)"
+            })
+    void skipsConversionOfUnusedSourceRow(String sql) {
+        local.execute("""
+                CREATE TABLE t (k int PRIMARY KEY, n int);
+                INSERT INTO t SELECT 2 * k FROM generate_series(1, 10000) k;
+                CREATE TABLE s AS SELECT k, CASE WHEN k % 2 = 0 THEN '3' ELSE 'none' END AS content FROM generate_series(1, 20000) k;
+                CREATE VIEW parsed AS SELECT k, content::int AS n FROM s WHERE k > 0""");
+
+        assertThat(local.query("EXPLAIN " + sql)).anyMatch(line -> line.contains("Key join on t"));
+        local.execute(sql);
+        assertThat(local.queryValue("SELECT sum(n) FROM t")).isEqualTo("30000");
+    }
+
     @Test
     void reportsErrorsAndReleasesItsPermit() {
         createTables(KEYS.getFirst());

@@ -89,6 +89,7 @@ class DifferentialTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void generatedPatternsMatchPostgres(long seed) throws Exception {
+        compareVariants(StatementGenerator.generateStatements("replacements", seed, GENERATED_STATEMENT_COUNT));
         List<String> lines = StatementGenerator.generateStatements("patterns", seed, GENERATED_STATEMENT_COUNT);
         assertThat(comparison.findDifferences(Script.parseSteps(lines, Variant.TAIL_LOCAL), Variant.TAIL_LOCAL))
                 .isEmpty();

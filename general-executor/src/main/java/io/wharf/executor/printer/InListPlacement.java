@@ -19,7 +19,7 @@ final class InListPlacement {
         return Expressions.anyMatch(condition, Expression.InList.class::isInstance)
                 && !Expressions.anyMatch(condition, InListPlacement::isSubquery)
                 && input.outputs().containsAll(Expressions.getReferencedSymbols(condition))
-                && isInnerJoinOfScans(input)
+                && isJoinOfScans(input)
                 && Plans.getFreeSymbols(input).isEmpty();
     }
 
@@ -39,13 +39,9 @@ final class InListPlacement {
     }
 
     /** Accepts one scan too. A left-deep tree of joins is printed without projections between them. */
-    private static boolean isInnerJoinOfScans(Plan plan) {
+    private static boolean isJoinOfScans(Plan plan) {
         return plan instanceof Plan.Join join
-                ? join.kind() == Plan.JoinKind.INNER
-                        && !join.lateral()
-                        && isInfallible(join)
-                        && isInnerJoinOfScans(join.left())
-                        && isInfallibleScan(join.right())
+                ? !join.lateral() && isInfallible(join) && isJoinOfScans(join.left()) && isInfallibleScan(join.right())
                 : isInfallibleScan(plan);
     }
 

@@ -2,7 +2,6 @@ package io.wharf.executor.printer;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
-import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
@@ -38,7 +37,7 @@ final class SubqueryLowering {
         SymbolAllocator symbols = SymbolAllocator.startAfter(original);
         SubqueryLowering lowering = new SubqueryLowering(symbols);
         Plan joined = Plans.rewrite(
-                removeUnusedSubqueries(original),
+                Plans.rewrite(original, new SemiJoinLowering(symbols)::lowerNode),
                 node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, symbols::createSymbol) : node);
         Plan plan = GuardLowering.rewritePlan(
                 new DisjunctiveJoins(symbols::createSymbol).lowerQuery(joined), symbols::createSymbol);
@@ -61,29 +60,6 @@ final class SubqueryLowering {
                 Plans.rewrite(lowering.inputOrder.rewritePlan(aggregated), lowering::lowerNode),
                 lowering::isCorrelated,
                 symbols::createSymbol);
-    }
-
-    /** DuckDB runs the subquery of an output that nothing reads, and raises its errors. PostgreSQL does not. */
-    private static Plan removeUnusedSubqueries(Plan plan) {
-        Set<Symbol> liveSymbols = LiveSymbols.findLiveSymbols(plan);
-        return Plans.rewrite(
-                plan,
-                node -> node instanceof Plan.Project(Plan input, List<Plan.Assignment> assignments)
-                        ? new Plan.Project(
-                                input,
-                                assignments.stream()
-                                        .map(assignment -> liveSymbols.contains(assignment.symbol())
-                                                        || !JoinLowering.hasSubquery(assignment.expression())
-                                                ? assignment
-                                                : new Plan.Assignment(
-                                                        assignment.symbol(),
-                                                        new Expression.Constant(
-                                                                assignment
-                                                                        .symbol()
-                                                                        .type(),
-                                                                null)))
-                                        .toList())
-                        : node);
     }
 
     private boolean isCorrelated(Plan plan) {

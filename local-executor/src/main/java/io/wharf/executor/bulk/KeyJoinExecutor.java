@@ -12,6 +12,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.merge.KeyedWrite;
 import io.wharf.executor.merge.MergeOperator;
 import io.wharf.executor.merge.RowProgram;
+import io.wharf.optimizer.placement.ExpressionPlacement;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
@@ -73,7 +74,8 @@ public final class KeyJoinExecutor implements AutoCloseable {
     }
 
     /** Returns null unless {@code plan} has the form of a key join. {@code executor} runs its source and expressions. */
-    public @Nullable KeyJoinQuery compileKeyJoin(Plan plan, QueryExecutor executor) {
+    public @Nullable KeyJoinQuery compileKeyJoin(Plan original, QueryExecutor executor) {
+        Plan plan = deferConversions(original);
         Plan changes = plan instanceof Plan.With with ? with.input() : plan;
         KeyedWrite write = KeyedWrite.analyzePlan(changes, false);
         if (write == null || !write.lookup().hasVariableKey() || !hasUnboundedRows(write.source())) {
@@ -96,6 +98,15 @@ public final class KeyJoinExecutor implements AutoCloseable {
                 Suppliers.memoize(() -> executor.prepareBulkQuery(source)),
                 hasKeyList || lookup.filtersTarget(),
                 this);
+    }
+
+    /** Moves the columns of the source above the join if one divides or converts, since the write may skip the rows on which that fails. */
+    private static Plan deferConversions(Plan plan) {
+        boolean mayRejectRow = Plans.containsNode(
+                RowProgram.findInput(plan instanceof Plan.With with ? with.input() : plan),
+                node -> node instanceof Plan.Project
+                        && Plans.getExpressions(node).stream().anyMatch(Fallibility::mayRejectInput));
+        return mayRejectRow ? ExpressionPlacement.placeForLazyExecution(plan) : plan;
     }
 
     private static boolean hasUnboundedRows(Plan plan) {

@@ -31,21 +31,22 @@ record PredicatePlacement(SymbolUsage usage) {
      *
      * @param source the conjunct as it is written
      * @param isRemote whether it has passed a node other than a filter or a projection. Until then, the deferral of columns suffices
-     * @param isBelowBarrier whether it has passed a {@link Plan.SecurityBarrier}
      */
-    private record Guard(Expression source, Expression condition, boolean isRemote, boolean isBelowBarrier) {
+    private record Guard(Expression source, Expression condition, boolean isRemote) {
         Guard passNode(Plan node, Map<Symbol, Expression> replacements) {
-            boolean isBarrier = node instanceof Plan.SecurityBarrier;
+
             return new Guard(
                     source,
                     replacements.isEmpty() ? condition : Expressions.replaceColumns(condition, replacements),
-                    isRemote || !(isBarrier || node instanceof Plan.Filter || node instanceof Plan.Project),
-                    isBelowBarrier || isBarrier);
+                    isRemote
+                            || !(node instanceof Plan.SecurityBarrier
+                                    || node instanceof Plan.Filter
+                                    || node instanceof Plan.Project));
         }
 
         /** Returns a condition that raises no error here, and is TRUE wherever {@link #condition} is TRUE or fails. */
         Expression createFilterCondition() {
-            if (isBelowBarrier ? Fallibility.isLeakproof(condition) : !Fallibility.canFail(condition)) {
+            if (Fallibility.isLeakproof(condition)) {
                 return condition;
             } else if (!Fallibility.mayRejectInput(condition) && ErrorCapture.isPrintable(condition)) {
                 return ErrorCapture.relaxCondition(condition);
@@ -217,7 +218,7 @@ record PredicatePlacement(SymbolUsage usage) {
     private static List<Guard> addConjuncts(List<Guard> guards, Expression condition) {
         return Stream.concat(
                         Expressions.splitConjuncts(condition).stream()
-                                .map(conjunct -> new Guard(conjunct, conjunct, false, false)),
+                                .map(conjunct -> new Guard(conjunct, conjunct, false)),
                         guards.stream())
                 .toList();
     }

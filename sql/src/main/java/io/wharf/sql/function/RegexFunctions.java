@@ -1,12 +1,8 @@
 package io.wharf.sql.function;
 
 import io.wharf.common.AllocationBudget;
-import io.wharf.common.WharfException;
-import io.wharf.data.TypeKind;
 import io.wharf.data.ValueSizes;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -14,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
-    /** DuckDB cannot interrupt a match, whose time is proportional to the program's size at worst. */
-    private static final int MAX_NATIVE_PROGRAM_SIZE = 1000;
-
     private RegexFunctions() {}
 
     static void defineAll(Registry registry, Registry setColumns) {
@@ -52,7 +45,9 @@ final class RegexFunctions {
             RegexMatcher matcher = createMatcher(call, "");
             return matcher.findNext() ? call.getText(0).codePointCount(0, matcher.getStart()) + 1 : 0;
         });
-        registry.define("regexp_replace(text, text, text, text?) -> text").withJava(RegexFunctions::replaceMatches);
+        registry.define("regexp_replace(text, text, text, text?) -> text")
+                .withSqlRule(RegexTemplates::findReplaceTemplate)
+                .withJava(RegexFunctions::replaceMatches);
         registry.define("regexp_split_to_array(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
         setColumns.define("regexp_split_to_table(text, text, text?) -> text[]").withJava(RegexFunctions::splitText);
         setColumns.define("regexp_matches(text, text, text?) -> text[][]").withJava(call -> {
@@ -72,31 +67,11 @@ final class RegexFunctions {
     private static void defineOperator(Registry registry, String symbol, String flags, boolean expectsMatch) {
         registry.define(symbol + "(T, text) -> bool for T in text, bpchar")
                 // Only a valid constant pattern has a template.
-                .withFailureRules(site -> findMatchTemplate(site, flags, expectsMatch) == null
+                .withFailureRules(site -> RegexTemplates.findMatchTemplate(site, flags, expectsMatch) == null
                         ? FailureRule.FALLIBLE
                         : FailureRule.LEAKPROOF)
-                .withSqlRule(site -> findMatchTemplate(site, flags, expectsMatch))
+                .withSqlRule(site -> RegexTemplates.findMatchTemplate(site, flags, expectsMatch))
                 .withJava(call -> createMatcher(call, flags).hasMatch() == expectsMatch);
-    }
-
-    private static @Nullable String findMatchTemplate(CallSite site, String flags, boolean expectsMatch) {
-        String pattern = site.findText(1);
-        if (pattern == null || site.getType(0).kind() == TypeKind.CHAR) {
-            return null;
-        }
-        try {
-            RegularExpressions.Compiled compiled = RegularExpressions.compilePattern(pattern, flags);
-            if (compiled.hasWordBoundary() || compiled.programSize() > MAX_NATIVE_PROGRAM_SIZE) {
-                return null;
-            }
-            // Hexadecimal keeps the user's text apart from the template's own syntax.
-            // The capturing group keeps DuckDB from rewriting the pattern as LIKE, which anchors it at an empty group.
-            byte[] translated = ("(" + compiled.whole().pattern() + ")").getBytes(StandardCharsets.UTF_8);
-            return (expectsMatch ? "" : "NOT ") + "regexp_matches({0}, decode(unhex('"
-                    + HexFormat.of().formatHex(translated) + "')))";
-        } catch (WharfException reportedByJavaForm) {
-            return null;
-        }
     }
 
     private static RegexMatcher createMatcher(Arguments call, String flags) {
