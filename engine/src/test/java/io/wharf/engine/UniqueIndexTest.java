@@ -175,6 +175,22 @@ class UniqueIndexTest extends StoredIndexTestBase {
     }
 
     @Test
+    void rejectsAConstantThatDependsOnTheTimeZone() {
+        local.execute(
+                "SET timezone = 'Asia/Tokyo'; CREATE TABLE events (name text, created_at timestamptz, day date, days date[])");
+        for (String definition : List.of(
+                "(name) WHERE created_at >= DATE '2024-01-02'",
+                "(name) WHERE created_at = ANY (ARRAY[DATE '2024-01-02'])",
+                "(name) WHERE day >= (TIMESTAMPTZ '2024-01-02 01:00')::date",
+                "(coalesce(created_at, TIMESTAMP '2024-01-02'))")) {
+            local.expectError("CREATE UNIQUE INDEX ON events " + definition, "42P17");
+        }
+        local.expectError("CREATE INDEX ON events ((days::timestamptz[]))", "42P17");
+        local.execute("CREATE UNIQUE INDEX ON events (name) WHERE created_at >= '2024-01-02'::timestamptz(0)");
+        local.expectError("INSERT INTO events VALUES ('a', '2024-01-02 01:00'), ('a', '2024-06-01')", "23505");
+    }
+
+    @Test
     void requiresSelectForOnConflict() {
         local.execute("CREATE USER inserter; GRANT INSERT ON users TO inserter");
         TestSession session = openSession(0, "inserter");

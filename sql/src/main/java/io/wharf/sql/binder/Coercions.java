@@ -243,6 +243,7 @@ final class Coercions {
     private Expression createCast(Expression operand, SqlType target, CastContext castContext) {
         context.getTextForms().recordCast(operand.type(), target);
         if (operand instanceof Expression.Constant constant) {
+            context.getZonedLiterals().recordFoldedCast(constant.type(), target);
             try {
                 Expression result = new Expression.Constant(
                         target,

@@ -93,7 +93,7 @@ final class IndexBinder {
         for (SchemaSyntax.IndexKey key : create.keys()) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindTyped(key.value().expression()));
-            String sql = getStoredText(key.value());
+            String sql = getStoredText(key.value(), create.unique());
             Integer columnId = expressions.getLast() instanceof Expression.Column column
                     ? getColumnId.apply(column.symbol())
                     : null;
@@ -109,7 +109,7 @@ final class IndexBinder {
         if (predicate != null) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindCondition(predicate.expression(), "WHERE"));
-            predicateSql = getStoredText(predicate);
+            predicateSql = getStoredText(predicate, create.unique());
         }
         expressions.forEach(IndexBinder::checkExpression);
         List<Integer> includedIds = create.includedNames().stream()
@@ -130,7 +130,12 @@ final class IndexBinder {
                 create.nullsNotDistinct());
     }
 
-    private String getStoredText(SchemaSyntax.SourceExpression source) {
+    private String getStoredText(SchemaSyntax.SourceExpression source, boolean isUnique) {
+        // Entries are computed in UTC. A query in another zone just does not match a plain index, but a unique one
+        // would constrain other rows.
+        if (isUnique && context.getZonedLiterals().hasZoneDependentCast()) {
+            throw createMutabilityError();
+        }
         return context.getZonedLiterals().finishRecording(source.sql(), source.sqlOffset());
     }
 
@@ -146,10 +151,14 @@ final class IndexBinder {
         Checks.rejectSubqueries(expression, "index expression");
         if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE
                 || Expressions.anyMatch(expression, IndexBinder::isSettingDependentCast)) {
-            throw new WharfException(
-                    SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
+            throw createMutabilityError();
         }
         return expression;
+    }
+
+    private static WharfException createMutabilityError() {
+        return new WharfException(
+                SqlState.INVALID_OBJECT_DEFINITION, "functions in index expression must be marked IMMUTABLE");
     }
 
     /** In PostgreSQL, the text of these types depends on {@code DateStyle} or {@code IntervalStyle}, and a timestamptz on the zone. */
@@ -158,7 +167,8 @@ final class IndexBinder {
             return false;
         }
         List<TypeKind> kinds = List.of(cast.type().kind(), cast.operand().type().kind());
-        if (Collections.frequency(kinds, TypeKind.TIMESTAMPTZ) == 1) {
+        if (ZonedLiterals.hasTimeZone(cast.type())
+                != ZonedLiterals.hasTimeZone(cast.operand().type())) {
             return true;
         }
         return !Collections.disjoint(

@@ -17,6 +17,7 @@ final class ZonedLiterals {
     private final ZoneId timeZone;
     private final Map<Integer, String> textsByOffset = new HashMap<>();
     private boolean isRecording;
+    private boolean hasZoneDependentCast;
 
     ZonedLiterals(ZoneId timeZone) {
         this.timeZone = timeZone;
@@ -26,6 +27,7 @@ final class ZonedLiterals {
     void startRecording() {
         textsByOffset.clear();
         isRecording = true;
+        hasZoneDependentCast = false;
     }
 
     /** Returns whether a new definition is being bound. */
@@ -34,9 +36,22 @@ final class ZonedLiterals {
     }
 
     void recordLiteral(int offset, Object value, SqlType type) {
-        if (isRecording && Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ) {
+        if (isRecording && hasTimeZone(type)) {
             textsByOffset.put(offset, TextFormat.formatValue(value, type, timeZone));
         }
+    }
+
+    void recordFoldedCast(SqlType source, SqlType target) {
+        hasZoneDependentCast |= hasTimeZone(source) != hasTimeZone(target);
+    }
+
+    /** Returns whether the definition casts a constant to or from timestamptz, so that its meaning still depends on the session's zone. */
+    boolean hasZoneDependentCast() {
+        return hasZoneDependentCast;
+    }
+
+    static boolean hasTimeZone(SqlType type) {
+        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
     }
 
     /** Returns the text to store for the definition {@code sql}, which starts at {@code sqlOffset} of the parsed source. */
