@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.common.WharfException;
 import java.util.List;
@@ -188,6 +189,15 @@ class UniqueIndexTest extends StoredIndexTestBase {
         local.expectError("CREATE INDEX ON events ((days::timestamptz[]))", "42P17");
         local.execute("CREATE UNIQUE INDEX ON events (name) WHERE created_at >= '2024-01-02'::timestamptz(0)");
         local.expectError("INSERT INTO events VALUES ('a', '2024-01-02 01:00'), ('a', '2024-06-01')", "23505");
+    }
+
+    @Test
+    void checksEachExecutionOfABatch() {
+        local.execute("INSERT INTO users VALUES (1, 'a'), (2, 'b')");
+        assertThatThrownBy(() -> local.executeBatch(
+                        local.prepare("UPDATE users SET email = $1 WHERE id = $2"),
+                        List.of(List.of("b", 1L), List.of("c", 2L))))
+                .hasMessageContaining("users_email_key");
     }
 
     @Test

@@ -41,8 +41,12 @@ public final class PointWrite {
             QueryExecutor executor) {
         this.bound = bound;
 
-        this.batchable =
-                (plan.hasSingleRow() || plan.hasListedRows()) && (plan.lookup() == null || write.replacesKeys());
+        // Whether one execution may take a unique key that another frees depends on their order.
+        boolean mayReassignUniqueKey = write.table().hasUniqueIndex()
+                && write.kind() != Write.Kind.DELETE
+                && write.repeatPolicy() != Write.RepeatPolicy.SKIP_REPEATED_KEY;
+        this.batchable = (plan.hasSingleRow() || plan.hasListedRows())
+                && (plan.lookup() == null || (write.replacesKeys() && !mayReassignUniqueKey));
         this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
         this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
         this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), executor));
