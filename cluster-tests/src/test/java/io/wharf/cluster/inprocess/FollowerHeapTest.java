@@ -82,6 +82,17 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
+    void ownerBoundsItsDeletionMasks() {
+        CounterTable writer = follower.createCounters("deletions");
+        writer.putRange(0, 2_000_000, 1);
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> deleteRandomRows(writer));
+        writer.putRange(2_000_000, 10, 1);
+        try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
+            assertThat(snapshot.getState().getMetadataBytes()).isLessThan(3 * MAX_TAIL_BYTES);
+        }
+    }
+
+    @Test
     void refusesOnlyTheLargeDatabaseAndResumesAfterItsFlush() {
         CounterTable writer = owner.createCounters("growing");
         CounterTable smallWriter = owner.createCounters("small");
