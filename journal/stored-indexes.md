@@ -96,3 +96,9 @@ No request failed. A second unique index was created beside the same load in 22 
 - The first version wrote runs for every new file, including those of compactions, whose rows already have their entries.
 - A build of one file ran on the session's thread, where a stalled upload could not be cancelled.
 - Every search counted the same toward loading the columns, so a cached table would have warmed slowly under searches of many rows.
+
+## Builds that span a VACUUM FULL
+
+`REINDEX` and `CREATE UNIQUE INDEX` committed runs of files that had been rewritten meanwhile, and so restored erased keys. Rejecting the whole
+commit would starve a long build beside compaction. The commit instead omits the runs of rewritten files, and names the other files as its sources.
+The statement then builds what is uncovered. A conflict costs a round trip and no upload; a file that is compacted during the build is indexed twice.

@@ -2,6 +2,7 @@ package io.wharf.table;
 
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.IndexDefinition;
@@ -23,6 +24,7 @@ import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.Workspace;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,7 +104,11 @@ class IndexMaintenanceTest {
                     database.commitWorkspace(TestDatabase.deleteKeys(
                             database.beginTransaction(),
                             random.longs(20, 0, nextKey).distinct()));
-                case 2 -> pendingCommits.add(round > 230 ? indexes.rebuildIndex(LAYOUT_ID) : database.prepareFlush());
+                case 2 ->
+                    pendingCommits.add(
+                            round > 230
+                                    ? indexes.rebuildIndex(LAYOUT_ID).apply(database.head)
+                                    : database.prepareFlush());
                 case 3 -> {
                     checkpoint = Checkpoint.write(database.head, checkpoint);
                     DatabaseState restored =
@@ -149,6 +155,40 @@ class IndexMaintenanceTest {
                         .entryCount())
                 .isEqualTo(30);
         assertIndexHasCoveredRows();
+    }
+
+    @Test
+    void omitsTheRunsOfARewrittenFileFromANewUniqueIndex() {
+        database.commitWorkspace(stageRows(0, 100, 0));
+        Workspace creation = database.beginSchemaChange(
+                new SchemaChange.AlterRelation(PLAIN_TABLE.withIndexes(List.of(IndexDefinition.createForColumns(
+                        "t_v", IndexDefinition.Kind.UNIQUE_INDEX, List.of(1), List.of(), false)))));
+        database.commitWorkspace(TestDatabase.deleteKeys(database.beginTransaction(), LongStream.of(0)));
+        Segment firstSegment = database.head.getTable(TABLE_ID).getSegments().getFirst();
+        database.commitChanges(Changes.rewriteSegments(database.head, TABLE_ID, List.of(firstSegment)));
+
+        assertThat(database.head.checkChanges(creation.toChanges())).isInstanceOf(ChangeCheck.Conflict.class);
+        database.commitWorkspace(creation.rebase(database.head));
+
+        assertThat(IndexSize.measureIndexes(database.head.getTable(TABLE_ID))
+                        .getLast()
+                        .entryCount())
+                .isEqualTo(100 - firstSegment.data().getRowCount());
+        for (long value : new long[] {1, 99}) {
+            assertThatThrownBy(() -> database.commitWorkspace(stageRows(5000, 1, value)))
+                    .hasMessageContaining("duplicate key");
+        }
+        database.commitWorkspace(stageRows(5000, 1, 0));
+    }
+
+    private Workspace stageRows(long firstKey, int rowCount, long firstValue) {
+        return TestDatabase.insertRows(
+                database.beginTransaction(),
+                RowBatch.of(
+                        PLAIN_TABLE.getColumnTypes(),
+                        LongStream.range(0, rowCount)
+                                .mapToObj(row -> List.of(firstKey + row, firstValue + row))
+                                .toList()));
     }
 
     @CanIgnoreReturnValue

@@ -20,9 +20,12 @@ import io.wharf.table.index.IndexSize;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The parts of stored indexes are built, retained, collected, verified, backed up and erased like data files. */
 class IndexLifecycleTest extends InProcessCluster {
@@ -59,6 +62,26 @@ class IndexLifecycleTest extends InProcessCluster {
         executeString("VACUUM FULL counters");
 
         collectUntilAsserted(() -> assertThat(listPartKeys()).isNotEmpty().noneMatch(this::containsSecret));
+        assertThat(verifyStorage().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REINDEX TABLE counters", "CREATE UNIQUE INDEX ON counters (value)"})
+    void erasesKeysThatAreDeletedAndVacuumedDuringABuild(String sql) {
+        AtomicBoolean hasVacuumed = new AtomicBoolean();
+        try (InProcessEngine otherEngine = new InProcessEngine(startNode("ingest-1"))) {
+            node.store.injectOnce(FaultyStore.Operation.WRITE, ".index", request -> {
+                counters.putCounter(1, 1);
+                otherEngine.executeString(DATABASE, "VACUUM FULL counters");
+                hasVacuumed.set(true);
+                return request.get();
+            });
+            executeString(sql);
+        }
+
+        assertThat(hasVacuumed).isTrue();
+        collectUntilAsserted(() -> assertThat(listPartKeys()).isNotEmpty().noneMatch(this::containsSecret));
+        assertThat(measureIndexes()).isNotEmpty().allMatch(size -> size.entryCount() == 2);
         assertThat(verifyStorage().problems()).isEmpty();
     }
 
@@ -112,18 +135,18 @@ class IndexLifecycleTest extends InProcessCluster {
         node.store.clearFaults();
 
         try (MaintenanceService _ = MaintenanceService.start(node.service)) {
-            waitUntilAsserted(() -> {
-                try (PinnedSnapshot pin = counters.database.acquireSnapshot(0, true)) {
-                    long tableId = pin.getState()
-                            .getCatalog()
-                            .findRelation("public", "counters")
-                            .orElseThrow()
-                            .id();
-                    assertThat(IndexSize.measureIndexes(pin.getState().getTable(tableId)))
-                            .hasSize(2)
-                            .allMatch(size -> size.entryCount() == 2);
-                }
-            });
+            waitUntilAsserted(() -> assertThat(measureIndexes()).hasSize(2).allMatch(size -> size.entryCount() == 2));
+        }
+    }
+
+    private List<IndexSize> measureIndexes() {
+        try (PinnedSnapshot pin = counters.database.acquireSnapshot(0, true)) {
+            long tableId = pin.getState()
+                    .getCatalog()
+                    .findRelation("public", "counters")
+                    .orElseThrow()
+                    .id();
+            return IndexSize.measureIndexes(pin.getState().getTable(tableId));
         }
     }
 

@@ -13,9 +13,11 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -85,10 +87,37 @@ final class IndexBuilder {
                     .filter(layoutIdFilter::test)
                     .toList();
             for (long layoutId : layoutIds) {
-                var _ = database.commitRewrite(indexes.rebuildIndex(layoutId));
+                commitRebuild(indexes.rebuildIndex(layoutId));
             }
         }
         layoutIds.forEach(layoutId -> completeIndex(tableId, layoutId));
+    }
+
+    /** Retries after a conflict with a rewrite. Each retry has fewer source files, so the number of retries is bounded. */
+    private void commitRebuild(Function<DatabaseState, TransactionChanges> createCommit) {
+        TransactionChanges changes = applyToNewestState(createCommit);
+        while (true) {
+            session.activeStatement.checkPhase();
+            try {
+                var _ = database.commitRewrite(changes);
+                return;
+            } catch (WharfException exception) {
+                if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw exception;
+                }
+                TransactionChanges rejected = changes;
+                changes = applyToNewestState(createCommit);
+                if (changes.equals(rejected)) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    private TransactionChanges applyToNewestState(Function<DatabaseState, TransactionChanges> createCommit) {
+        try (PinnedSnapshot pin = session.database.acquireSnapshot(true)) {
+            return createCommit.apply(pin.getState());
+        }
     }
 
     /** Returns once the index covers all files and no merge is due. */

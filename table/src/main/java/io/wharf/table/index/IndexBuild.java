@@ -11,6 +11,7 @@ import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
+import io.wharf.table.write.SegmentRewriter;
 import io.wharf.table.write.UploadScope;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +56,12 @@ public final class IndexBuild {
 
     /** Uploads the runs, and returns the edit that adds them. */
     public IndexEdit.Builder writeRuns() {
-        return writeRuns(
+        return createEdit(writeRunGroups());
+    }
+
+    /** Uploads the runs, and returns them with the segments that they were built from. */
+    public List<RunGroup> writeRunGroups() {
+        return writeRunGroups(
                 _ -> {},
                 Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new)::throwIfCancelled);
     }
@@ -63,15 +69,15 @@ public final class IndexBuild {
     /** The same for a flush, which the index's expressions must not block: returns empty if they fail or time out. {@code uploadListener} receives the key of each object. */
     public Optional<IndexEdit.Builder> tryWriteRuns(Consumer<String> uploadListener) {
         if (!layout.getDefinition().hasExpressions()) {
-            return Optional.of(writeRuns(uploadListener, () -> {}));
+            return Optional.of(createEdit(writeRunGroups(uploadListener, () -> {})));
         }
         long startNanos = System.nanoTime();
         try {
-            return Optional.of(writeRuns(uploadListener, () -> {
+            return Optional.of(createEdit(writeRunGroups(uploadListener, () -> {
                 if (System.nanoTime() - startNanos > FLUSH_TIMEOUT.toNanos()) {
                     throw new WharfException(SqlState.QUERY_CANCELED, "the build took longer than " + FLUSH_TIMEOUT);
                 }
-            }));
+            })));
         } catch (WharfException failure) {
             LOG.warn(
                     "a flush leaves index {} to a later build: {}",
@@ -81,10 +87,17 @@ public final class IndexBuild {
         }
     }
 
-    private IndexEdit.Builder writeRuns(Consumer<String> uploadListener, Runnable cancellationCheck) {
-        RunWriter writer = new RunWriter(scope, layout, uploadListener);
+    /** Returns the edit that adds {@code runGroups}. */
+    public IndexEdit.Builder createEdit(List<RunGroup> runGroups) {
         IndexEdit.Builder edit = IndexEdit.newBuilder().setTableId(tableId);
         edit.getAdditionsBuilder().setLayoutId(layout.getId());
+        runGroups.forEach(group -> edit.mergeAdditions(group.content()));
+        return edit;
+    }
+
+    private List<RunGroup> writeRunGroups(Consumer<String> uploadListener, Runnable cancellationCheck) {
+        RunWriter writer = new RunWriter(scope, layout, uploadListener);
+        List<RunGroup> runGroups = new ArrayList<>();
         // Flushes and bulk writes keep half of the workers.
         int parallelism = Math.max(1, scope.storage().getOptions().workerThreadCount() / 2);
         for (List<List<Source>> groups : Lists.partition(groupSources(), parallelism)) {
@@ -94,9 +107,9 @@ public final class IndexBuild {
                             .submitTask(() -> CancellationPoints.runCancellable(
                                     cancellationCheck, () -> indexGroup(writer, group))))
                     .toList()
-                    .forEach(runs -> edit.mergeAdditions(Cancellation.awaitCancellably(runs)));
+                    .forEach(runs -> runGroups.add(Cancellation.awaitCancellably(runs)));
         }
-        return edit;
+        return runGroups;
     }
 
     /** Small segments share a run. */
@@ -114,11 +127,11 @@ public final class IndexBuild {
         return groups;
     }
 
-    private IndexRecord indexGroup(RunWriter writer, List<Source> group) {
+    private RunGroup indexGroup(RunWriter writer, List<Source> group) {
         long rowCount = group.stream()
                 .mapToLong(source -> source.segment.getLiveRowCount())
                 .sum();
-        return RunBuilder.buildRuns(writer, rowCount, builder -> {
+        IndexRecord content = RunBuilder.buildRuns(writer, rowCount, builder -> {
             for (Source source : group) {
                 RowIdSet.Builder liveIds = new RowIdSet.Builder();
                 source.segment.collectLiveIds(liveIds);
@@ -126,5 +139,10 @@ public final class IndexBuild {
                 builder.addCoveredIds(source.firstId, source.endId);
             }
         });
+        return new RunGroup(
+                content,
+                group.stream()
+                        .map(source -> SegmentRewriter.describeInput(source.segment))
+                        .toList());
     }
 }

@@ -13,6 +13,7 @@ import io.wharf.table.write.SegmentRewriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Creates the commits that build and merge the indexes of one table in {@code state}. None of them conflicts with a write. */
@@ -83,14 +84,23 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                 .toList();
     }
 
-    /** Uploads new runs for all files, and returns the commit that replaces the content of the index {@code layoutId} with them. */
-    public TransactionChanges rebuildIndex(long layoutId) {
-        IndexLayout layout = Objects.requireNonNull(getTable().getIndexes().findIndex(layoutId))
-                .layout();
-        return createCommit(buildRuns(
-                        layout,
-                        StoredIndex.createEmpty(layout)
-                                .listUncoveredFiles(getTable().getTree()))
+    /**
+     * Uploads new runs for all files. Returns the function from the newest state to the commit that replaces the content of the
+     * index {@code layoutId} with the runs of the files that have not been rewritten since.
+     */
+    public Function<DatabaseState, TransactionChanges> rebuildIndex(long layoutId) {
+        StoredIndex empty = StoredIndex.createEmpty(
+                Objects.requireNonNull(getTable().getIndexes().findIndex(layoutId))
+                        .layout());
+        IndexBuild build = new IndexBuild(
+                state.getUploadScope(),
+                getTable(),
+                empty.layout(),
+                empty.listUncoveredFiles(getTable().getTree()));
+        List<RunGroup> groups = build.writeRunGroups();
+        StoredIndex rebuilt = empty.addContent(build.createEdit(groups).getAdditions(), 0);
+        return newest -> createCommit(RunGroup.encodeCurrentRuns(
+                        rebuilt, groups, Objects.requireNonNullElse(newest.findTableState(tableId), getTable()))
                 .setReplacesContent(true));
     }
 

@@ -1,13 +1,14 @@
 package io.wharf.table.index;
 
-import com.google.common.collect.Sets;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The indexes of one table at one version, one for each layout of its definition.
  *
- * @param uncommittedLayoutIds in a transaction's view, the unique indexes that it has created, and whose runs its commit adds
+ * @param uncommittedGroups in a transaction's view, an entry for the layout id of each unique index that it has created, and whose
+ *     runs its commit adds
  */
-public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayoutIds, RecentKeys recentKeys) {
-    public static final TableIndexes NONE = new TableIndexes(List.of(), Set.of(), RecentKeys.EMPTY);
+public record TableIndexes(
+        List<StoredIndex> indexes, Map<Long, List<RunGroup>> uncommittedGroups, RecentKeys recentKeys) {
+    public static final TableIndexes NONE = new TableIndexes(List.of(), Map.of(), RecentKeys.EMPTY);
 
     /** Returns the indexes of {@code table}, with the content that they have here. */
     public TableIndexes adaptToDefinition(TableDefinition table) {
@@ -29,7 +32,7 @@ public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayou
                 IndexLayout.listLayouts(table).stream()
                         .map(layout -> copyContent(StoredIndex.createEmpty(layout)))
                         .toList(),
-                uncommittedLayoutIds,
+                uncommittedGroups,
                 RecentKeys.EMPTY);
     }
 
@@ -45,16 +48,33 @@ public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayou
     }
 
     public TableIndexes markUncommitted(long layoutId) {
-        return new TableIndexes(
-                indexes, Sets.union(uncommittedLayoutIds, Set.of(layoutId)).immutableCopy(), recentKeys);
+        return withUncommittedGroups(layoutId, List.of());
+    }
+
+    /** Records the sources of runs that were added to the uncommitted index {@code layoutId}. */
+    public TableIndexes addUncommittedGroups(long layoutId, List<RunGroup> groups) {
+        return withUncommittedGroups(
+                layoutId,
+                Stream.concat(listUncommittedGroups(layoutId).stream(), groups.stream())
+                        .toList());
+    }
+
+    public List<RunGroup> listUncommittedGroups(long layoutId) {
+        return uncommittedGroups.getOrDefault(layoutId, List.of());
+    }
+
+    private TableIndexes withUncommittedGroups(long layoutId, List<RunGroup> groups) {
+        Map<Long, List<RunGroup>> groupsByLayoutId = new HashMap<>(uncommittedGroups);
+        groupsByLayoutId.put(layoutId, groups);
+        return new TableIndexes(indexes, Map.copyOf(groupsByLayoutId), recentKeys);
     }
 
     private boolean isUncommitted(StoredIndex index) {
-        return uncommittedLayoutIds.contains(index.layout().getId());
+        return uncommittedGroups.containsKey(index.layout().getId());
     }
 
     public List<StoredIndex> listUncommittedIndexes() {
-        return uncommittedLayoutIds.isEmpty()
+        return uncommittedGroups.isEmpty()
                 ? List.of()
                 : indexes.stream().filter(this::isUncommitted).toList();
     }
@@ -75,7 +95,7 @@ public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayou
     }
 
     public TableIndexes withRecentKeys(RecentKeys keys) {
-        return new TableIndexes(indexes, uncommittedLayoutIds, keys);
+        return new TableIndexes(indexes, uncommittedGroups, keys);
     }
 
     /** Returns the heap of the parts' descriptors. */
@@ -118,7 +138,7 @@ public record TableIndexes(List<StoredIndex> indexes, Set<Long> uncommittedLayou
     private TableIndexes mapIndexes(UnaryOperator<StoredIndex> mapper) {
         return indexes.isEmpty()
                 ? this
-                : new TableIndexes(indexes.stream().map(mapper).toList(), uncommittedLayoutIds, recentKeys);
+                : new TableIndexes(indexes.stream().map(mapper).toList(), uncommittedGroups, recentKeys);
     }
 
     public @Nullable StoredIndex findIndex(long layoutId) {

@@ -12,6 +12,7 @@ import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.IndexRun;
 import io.wharf.table.index.KeyProbes;
 import io.wharf.table.index.RunBuilder;
+import io.wharf.table.index.RunGroup;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.index.UniqueSearch;
@@ -189,11 +190,11 @@ record UniqueChecks(TableStorage storage, TableState table) {
         Map<Boolean, List<TableSegment>> byBuilding = unchecked.stream()
                 .collect(Collectors.partitioningBy(segment -> segment.getRows() instanceof StoredFile
                         && segment.getFirstRowId() < RowIdSpace.STAGED.firstId));
+        IndexBuild build = new IndexBuild(scope, table, layout, byBuilding.getOrDefault(true, List.of()));
+        List<RunGroup> groups = build.writeRunGroups();
         TableState extended = IndexEdits.applyEdit(
-                table,
-                new IndexBuild(scope, table, layout, byBuilding.getOrDefault(true, List.of()))
-                        .writeRuns()
-                        .build());
+                table.withIndexes(table.getIndexes().addUncommittedGroups(layout.getId(), groups)),
+                build.createEdit(groups).build());
         List<IndexRun> earlierRuns = Objects.requireNonNull(table.getIndexes().findIndex(layout.getId()))
                 .runs();
         StoredIndex index = Objects.requireNonNull(extended.getIndexes().findIndex(layout.getId()));

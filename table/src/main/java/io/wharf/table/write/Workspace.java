@@ -18,7 +18,9 @@ import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.encoding.SequenceEncoding;
+import io.wharf.table.index.RunGroup;
 import io.wharf.table.index.SharedIndexes;
+import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
@@ -290,10 +292,18 @@ public final class Workspace {
                 (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
                         .ifPresent(changes::addWrites));
         for (long tableId : schemaChanges.isEmpty() ? Set.<Long>of() : stagedTables.keySet()) {
-            view.getTableState(tableId).getIndexes().listUncommittedIndexes().stream()
-                    .filter(index -> !index.isEmpty())
-                    .forEach(index ->
-                            changes.addIndexEditsBuilder().setTableId(tableId).setAdditions(index.encodeIndex()));
+            TableIndexes indexes = view.getTableState(tableId).getIndexes();
+            for (StoredIndex index : indexes.listUncommittedIndexes()) {
+                if (index.isEmpty()) {
+                    continue;
+                }
+                if (getStagedTable(tableId).replacesRows()) {
+                    changes.addIndexEditsBuilder().setTableId(tableId).setAdditions(index.encodeIndex());
+                } else {
+                    changes.addIndexEdits(RunGroup.encodeCurrentRuns(
+                            index, indexes.listUncommittedGroups(index.layout().getId()), base.getTableState(tableId)));
+                }
+            }
         }
         return Changes.finishCommit(changes);
     }
