@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fails requests at once while the store has answered none for a timeout, instead of letting each wait for its own. It
- * probes the store from half of that timeout on, and passes requests again after the first answer.
+ * probes the store from half of that timeout on, and passes requests again after the first answer. Throttling is an answer.
  */
 public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CircuitBreakingStore.class);
@@ -32,12 +32,14 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     /** The ticks since the last answer. Unlike elapsed time, they do not count a pause of this process. */
     private final AtomicInteger silentTickCount = new AtomicInteger();
 
-    public CircuitBreakingStore(ObjectStore store, Duration timeout) {
+    private volatile long throttledRequestCount;
+
+public CircuitBreakingStore(ObjectStore store, Duration timeout) {
         this.store = store;
         this.timeout = timeout;
         long tickNanos = timeout.toNanos() / TICKS_PER_TIMEOUT;
         var _ = scheduler.scheduleWithFixedDelay(
-                silentTickCount::incrementAndGet, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+                this::countTick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
         var _ = scheduler.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::probeIfSilent), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
     }
@@ -133,6 +135,16 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
         T result = request.get();
         silentTickCount.set(0);
         return result;
+    }
+
+    private void countTick() {
+        long previousCount = throttledRequestCount;
+        throttledRequestCount = store.getThrottledRequestCount();
+        if (throttledRequestCount == previousCount) {
+            silentTickCount.incrementAndGet();
+        } else {
+            silentTickCount.set(0);
+        }
     }
 
     private void probeIfSilent() {

@@ -1,4 +1,6 @@
 package io.wharf.store.s3;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -16,11 +18,18 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * of the first attempt. So each write stores a {@link WriteId}.
  */
 final class ConditionalWriter {
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
-    private static final int MIN_BYTES_PER_SECOND = 256 << 10;
+    /** Leaves time to repeat a stalled put before its owner stops renewing leases, after 2 s. It doubles with each stall. */
+    private static final Duration FIRST_STALL_TIMEOUT = Duration.ofMillis(750);
+
+    private static final int EXPECTED_BYTES_PER_MILLISECOND = 4 << 10;
+    private static final int MAX_STALL_COUNT = 4;
     private static final int MAX_CONFLICT_COUNT = 8;
     static final int CONFLICT = 409;
     static final int PRECONDITION_FAILED = 412;
+
+    private interface TimedRequest<T> {
+        T sendRequest(AwsRequestOverrideConfiguration timeout, boolean hasStalled);
+    }
 
     private final S3Client client;
     private final String bucket;
@@ -36,11 +45,7 @@ final class ConditionalWriter {
 
     String putUnconditionally(String key, ByteString content) {
         Payload payload = Payload.fromBytes(content);
-        return UploadWatchdog.runUpload(
-                        payload,
-                        body -> client.putObject(
-                                request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), body))
-                .eTag();
+return repeatIfStalled(content.size(), (timeout, _) -> client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()).overrideConfiguration(timeout), payload.createBody())).eTag();
     }
 
     Optional<String> putIfAbsent(String key, ByteString content) {
@@ -58,19 +63,19 @@ final class ConditionalWriter {
         WriteId writeId = WriteId.generateId();
         Payload payload = Payload.fromBytes(content);
         request.bucket(bucket).key(key).metadata(writeId.toMetadata()).contentMD5(payload.computeMd5());
-        request.overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(
-                content.size() <= FileUploader.MIN_PART_BYTES
-                        ? ATTEMPT_TIMEOUT
-                        : Duration.ofSeconds(content.size() / MIN_BYTES_PER_SECOND)));
-        boolean wasRepeated = false;
+        return repeatIfStalled(content.size(), (timeout, hasStalled) -> sendConditionalPut(request.overrideConfiguration(timeout).build(), payload, writeId, hasStalled));
+    }
+
+    private Optional<String> sendConditionalPut(PutObjectRequest request, Payload payload, WriteId writeId, boolean hasStalled) {
+        boolean wasRepeated = hasStalled;
         for (int conflictCount = 0; ; conflictCount++) {
             try {
                 return Optional.of(
-                        client.putObject(request.build(), payload.createBody()).eTag());
+                        client.putObject(request, payload.createBody()).eTag());
             } catch (S3Exception e) {
                 wasRepeated |= e.numAttempts() != null && e.numAttempts() > 1;
                 if (e.statusCode() == PRECONDITION_FAILED || e instanceof NoSuchKeyException) {
-                    return wasRepeated ? Optional.of(findOwnWrite(key, writeId, e)) : Optional.empty();
+                    return wasRepeated ? Optional.of(findOwnWrite(request.key(), writeId, e)) : Optional.empty();
                 }
                 if (e.statusCode() != CONFLICT || conflictCount == MAX_CONFLICT_COUNT) {
                     throw e;
@@ -92,11 +97,22 @@ final class ConditionalWriter {
 
     static Optional<HeadObjectResponse> fetchMetadata(S3Client client, String bucket, String key) {
         try {
-            return Optional.of(client.headObject(request -> request.bucket(bucket)
-                    .key(key)
-                    .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))));
+return Optional.of(repeatIfStalled(0, (timeout, _) -> client.headObject(request -> request.bucket(bucket).key(key).overrideConfiguration(timeout))));
         } catch (NoSuchKeyException e) {
             return Optional.empty();
+        }
+    }
+
+private static <T> T repeatIfStalled(int sizeBytes, TimedRequest<T> request) {
+        Duration timeout = FIRST_STALL_TIMEOUT.plusMillis(sizeBytes / EXPECTED_BYTES_PER_MILLISECOND);
+        for (int stallCount = 0; ; stallCount++) {
+            try {
+                return request.sendRequest(AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeout.multipliedBy(1L << stallCount)).build(), stallCount > 0);
+            } catch (ApiCallTimeoutException e) {
+                if (stallCount + 1 == MAX_STALL_COUNT) {
+                    throw e;
+                }
+            }
         }
     }
 }

@@ -22,7 +22,7 @@ final class KeyPrefixes {
      */
     static String resolvePrefix(S3Client client, S3Config config, String markerKey) {
         String name = CharMatcher.is('/').trimTrailingFrom(config.keyPrefix());
-        String canonicalPrefix = name.isEmpty() ? "" : name + "/";
+        String canonicalPrefix = getCanonicalPrefix(config);
         List<String> usedPrefixes = Stream.of(config.keyPrefix(), canonicalPrefix, name)
                 .distinct()
                 .filter(prefix -> hasMarker(client, config, prefix, markerKey))
@@ -31,6 +31,11 @@ final class KeyPrefixes {
             LOG.warn("bucket {} has a warehouse under each of {}; opening the first", config.bucket(), usedPrefixes);
         }
         return usedPrefixes.isEmpty() ? canonicalPrefix : usedPrefixes.getFirst();
+    }
+
+    static String getCanonicalPrefix(S3Config config) {
+        String name = CharMatcher.is('/').trimTrailingFrom(config.keyPrefix());
+        return name.isEmpty() ? "" : name + "/";
     }
 
     private static boolean hasMarker(S3Client client, S3Config config, String prefix, String markerKey) {

@@ -1,4 +1,12 @@
 package io.wharf.store.s3;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.io.ByteArrayOutputStream;
+import io.wharf.store.DataKeys;
+import java.util.concurrent.atomic.LongAdder;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
@@ -43,7 +51,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/** {@link ObjectStore} on a general purpose S3 bucket. The SDK retries throttled and failed requests. */
+/** {@link ObjectStore} on a general purpose S3 bucket. Data objects have their own connections and {@link RetryPolicy}. */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -68,17 +76,32 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
 
+    private static final int MAX_DELETE_BATCH_SIZE = 1000;
+
     private final S3Config config;
     private final S3Client client;
     private final S3Client downloadClient;
+    private final S3Client logWriteClient;
+    private final S3Client logReadClient;
     private final ConditionalWriter writer;
     private final RateLimiter logLimiter = RateLimiter.create(1);
+    private final LongAdder throttledRequestCount = new LongAdder();
 
     S3ObjectStore(S3Config config, S3ClientBuilder clientBuilder) {
         this.config = config;
+        ClientOverrideConfiguration overrides = clientBuilder.overrideConfiguration();
+        clientBuilder.overrideConfiguration(RetryPolicy.DATA.applyPolicy(overrides, throttledRequestCount::increment));
         this.client = buildClient(clientBuilder, SOCKET_TIMEOUT);
         this.downloadClient = buildClient(clientBuilder, DOWNLOAD_SOCKET_TIMEOUT);
-        this.writer = new ConditionalWriter(client, config);
+        clientBuilder.overrideConfiguration(RetryPolicy.LOG.applyPolicy(overrides, throttledRequestCount::increment));
+        this.logWriteClient = buildClient(clientBuilder, SOCKET_TIMEOUT);
+        this.logReadClient = buildClient(clientBuilder, DOWNLOAD_SOCKET_TIMEOUT);
+        this.writer = new ConditionalWriter(logWriteClient, config);
+    }
+
+    /** Returns the store of the keys under {@code subPrefix} within the configured prefix. It sends no request. */
+    public static S3ObjectStore createUnprobed(S3Config config, String subPrefix) {
+        return new S3ObjectStore(config.withKeyPrefix(KeyPrefixes.getCanonicalPrefix(config) + subPrefix), createClientBuilder(config));
     }
 
     /**
@@ -118,13 +141,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 .httpClientBuilder(Apache5HttpClient.builder())
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES));
-        // The SDK reports a connection that closes within an XML body as a parse error.
-        ClientOverrideConfiguration.Builder overrides = ClientOverrideConfiguration.builder()
-                .retryStrategy(strategy -> strategy.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class));
+ClientOverrideConfiguration.Builder overrides = ClientOverrideConfiguration.builder();
         if (config.endpoint() != null) {
             // Compatible servers differ in their support of virtual hosts.
             builder.endpointOverride(config.endpoint()).forcePathStyle(true);
             overrides.addExecutionInterceptor(new RefusalInterceptor());
+// Some require Content-MD5 for a batch of deletes.
+builder.addPlugin(LegacyMd5Plugin.create());
         }
         builder.overrideConfiguration(overrides.build());
         if (config.accessKeyId() != null) {
@@ -136,7 +159,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public String putObject(String key, ByteString content) {
-        return callStore(key, () -> writer.putUnconditionally(qualifyKey(key), content));
+        return callStore(key, () -> DataKeys.isDataKey(key) ? FileUploader.uploadPayload(client, config.bucket(), qualifyKey(key), Payload.fromBytes(content)) : writer.putUnconditionally(qualifyKey(key), content));
     }
 
     @Override
@@ -156,26 +179,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<StoredObject> getObject(String key) {
-        return readKey(key, () -> {
-            ResponseBytes<GetObjectResponse> response =
-                    downloadClient.getObjectAsBytes(createGetRequest(key).build());
-            return new StoredObject(
-                    UnsafeByteOperations.unsafeWrap(response.asByteArrayUnsafe()),
-                    response.response().eTag());
-        });
+        return readKey(key, () -> downloadBytes(key, null));
     }
 
     @Override
     public Optional<ByteString> getRange(String key, long offset, int length) {
         int byteCount = ByteRanges.clampLength(Long.MAX_VALUE, offset, length);
         // HTTP has no empty range.
-        String range = "bytes=" + offset + "-" + (offset + Math.max(byteCount - 1, 0));
+        Range range = new Range(offset, Math.max(byteCount, 1));
         return readKey(key, () -> {
             try {
-                byte[] bytes = downloadClient
-                        .getObjectAsBytes(createGetRequest(key).range(range).build())
-                        .asByteArrayUnsafe();
-                return ByteRanges.sliceContent(UnsafeByteOperations.unsafeWrap(bytes), 0, byteCount);
+                return ByteRanges.sliceContent(downloadBytes(key, range).content(), 0, byteCount);
             } catch (S3Exception e) {
                 if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
                     return ByteString.EMPTY;
@@ -185,14 +199,18 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         });
     }
 
+    private StoredObject downloadBytes(String key, @Nullable Range range) {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        String etag = ObjectDownload.copyObject(DataKeys.isDataKey(key) ? downloadClient : logReadClient, createGetRequest(key).build(), range, () -> {
+            content.reset();
+            return content;
+        });
+        return new StoredObject(UnsafeByteOperations.unsafeWrap(content.toByteArray()), etag);
+    }
+
     @Override
     public boolean getFile(String key, Path targetFile) {
-        try {
-            Files.deleteIfExists(targetFile);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return readKey(key, () -> downloadClient.getObject(createGetRequest(key).build(), targetFile))
+        return readKey(key, () -> ObjectDownload.copyObject(downloadClient, createGetRequest(key).build(), null, () -> Files.newOutputStream(targetFile)))
                 .isPresent();
     }
 
@@ -231,14 +249,29 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         request -> request.bucket(config.bucket()).key(qualifyKey(key))));
     }
 
+    @Override
+    public void deleteObjects(List<String> keys) {
+        for (List<String> batch : Lists.partition(keys, MAX_DELETE_BATCH_SIZE)) {
+            List<ObjectIdentifier> objects = batch.stream().map(key -> ObjectIdentifier.builder().key(qualifyKey(key)).build()).toList();
+            DeleteObjectsResponse response = callStore(batch.getFirst(), () -> client.deleteObjects(
+                    request -> request.bucket(config.bucket()).delete(delete -> delete.objects(objects).quiet(true))));
+            // S3 reports the failures of single keys in a successful response, which the SDK does not retry.
+            ObjectStore.super.deleteObjects(response.errors().stream().map(error -> error.key().substring(config.keyPrefix().length())).toList());
+        }
+    }
+
+    @Override
+    public long getThrottledRequestCount() {
+        return throttledRequestCount.sum();
+    }
+
     /** The Date header is rounded down to a second. */
     @Override
     public List<ClockReading> readClocks() {
         Stopwatch stopwatch = Stopwatch.createStarted();
         SdkHttpResponse response = callStore(CLOCK_KEY, () -> {
             try {
-                return downloadClient
-                        .getObjectAsBytes(createGetRequest(CLOCK_KEY).build())
+                return logReadClient.getObjectAsBytes(createGetRequest(CLOCK_KEY).build())
                         .response()
                         .sdkHttpResponse();
             } catch (NoSuchKeyException e) {
@@ -258,6 +291,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     public void close() {
         client.close();
         downloadClient.close();
+logWriteClient.close();
+logReadClient.close();
     }
 
     private GetObjectRequest.Builder createGetRequest(String key) {

@@ -1,4 +1,10 @@
 package io.wharf.store.s3;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import io.wharf.store.s3.S3ServiceProxy.Treatment;
+import io.wharf.store.CircuitBreakingStore;
+import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -192,13 +198,13 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     @Test
-    void failedDownloadNamesItsCause(@TempDir Path directory) throws IOException {
+    void failedDownloadNamesItsCause() throws IOException {
         store.putObject("truncated", createRandomContent(300_000));
-        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 100, 50_000, Action.DISCONNECT));
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 100, 0, Action.DISCONNECT));
                 S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
-            assertThatThrownBy(() -> proxiedStore.getFile("truncated", directory.resolve("target")))
+            assertThatThrownBy(() -> proxiedStore.getObject("truncated"))
                     .isInstanceOf(StoreUnavailableException.class)
-                    .hasMessageContainingAll("key truncated", "Premature end");
+                    .hasMessageContainingAll("key truncated", "failed to respond");
         }
     }
 
@@ -338,5 +344,102 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                     .isInstanceOf(IllegalStateException.class)
                     .hasMessageContaining("8 of 8 racing writes with " + header);
         }
+    }
+
+@Test
+    void resumesDownloadWhoseResponsesAreAllTruncated(@TempDir Path directory) throws IOException {
+        ByteString content = createRandomContent(300_000);
+        store.putObject("resumed", content);
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 100, 50_000, Action.DISCONNECT));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            assertThat(proxiedStore.getFile("resumed", directory.resolve("target"))).isTrue();
+            assertThat(directory.resolve("target")).hasBinaryContent(content.toByteArray());
+            assertThat(proxy.getMatchCount()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void restartsDownloadOfReplacedObject() throws IOException {
+        store.putObject("replaced", createRandomContent(300_000));
+        ByteString newContent = ByteString.copyFrom(new byte[200_000]);
+        try (FaultyProxy truncating = new FaultyProxy(config.endpoint(), new Fault("GET ", 1, 50_000, Action.DISCONNECT));
+                S3ServiceProxy proxy = new S3ServiceProxy(truncating.getEndpoint(), 0);
+                S3ObjectStore proxiedStore = createServiceStore(proxy)) {
+            proxy.setPolicy(request -> {
+                if (request.contains("bytes=")) {
+                    store.putObject("replaced", newContent);
+                }
+                return Treatment.FORWARD;
+            });
+            assertThat(proxiedStore.getObject("replaced").map(ObjectStore.StoredObject::content)).contains(newContent);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"databases/throttled/root", "databases/throttled/data/file"})
+    void outlastsFiveThrottledAttempts(String key) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        try (S3ServiceProxy proxy = new S3ServiceProxy(config.endpoint(), 0);
+                S3ObjectStore proxiedStore = createServiceStore(proxy)) {
+            proxy.setPolicy(_ -> requestCount.incrementAndGet() % 6 == 0 ? Treatment.FORWARD : Treatment.THROTTLE);
+            proxiedStore.putObject(key, CONTENT);
+            assertThat(proxiedStore.putObjectIfAbsent(key + "2", CONTENT)).isPresent();
+            assertThat(proxiedStore.getRange(key, 0, 100)).contains(CONTENT);
+        }
+    }
+
+    @Test
+    void repeatsStalledPutWithinTheLease() throws IOException {
+        List<Long> arrivalNanos = new CopyOnWriteArrayList<>();
+        try (S3ServiceProxy proxy = new S3ServiceProxy(config.endpoint(), 0);
+                S3ObjectStore proxiedStore = createServiceStore(proxy)) {
+            proxy.setPolicy(_ -> {
+                arrivalNanos.add(System.nanoTime());
+                return arrivalNanos.size() == 1 ? Treatment.STALL : Treatment.FORWARD;
+            });
+            assertThat(proxiedStore.putObjectIfAbsent("stalled-put", CONTENT)).isPresent();
+            assertThat(Duration.ofNanos(arrivalNanos.get(1) - arrivalNanos.get(0))).isLessThan(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void recognisesOwnWriteAfterStalledResponse() throws IOException {
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("PUT ", 1, 0, Action.STALL));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
+            assertThat(proxiedStore.putObjectIfAbsent("stalled-response", CONTENT)).contains(store.getObject("stalled-response").orElseThrow().etag());
+        }
+    }
+
+    @Test
+    void deletesInBatches() throws IOException {
+        List<String> keys = IntStream.range(0, 1001).mapToObj(index -> "batch/" + index).toList();
+        List.of(keys.getFirst(), keys.getLast(), "batch/kept").forEach(key -> store.putObject(key, CONTENT));
+        AtomicInteger requestCount = new AtomicInteger();
+        try (S3ServiceProxy proxy = new S3ServiceProxy(config.endpoint(), 0);
+                S3ObjectStore proxiedStore = createServiceStore(proxy)) {
+            proxy.setPolicy(_ -> {
+                requestCount.incrementAndGet();
+                return Treatment.FORWARD;
+            });
+            proxiedStore.deleteObjects(keys);
+        }
+        assertThat(requestCount).hasValue(2);
+        assertThat(store.listAllObjects("batch/")).map(ObjectStore.ObjectSummary::key).containsExactly("batch/kept");
+    }
+
+    @Test
+    void throttlingClosesTheCircuitBreaker() throws IOException {
+        try (S3ServiceProxy proxy = new S3ServiceProxy(config.endpoint(), 0);
+                S3ObjectStore proxiedStore = createServiceStore(proxy);
+                CircuitBreakingStore breaker = new CircuitBreakingStore(proxiedStore, Duration.ofSeconds(1))) {
+            proxy.setPolicy(_ -> Treatment.DISCONNECT);
+            await().until(() -> !breaker.isAvailable());
+            proxy.setPolicy(_ -> Treatment.THROTTLE);
+            await().until(breaker::isAvailable);
+        }
+    }
+
+    private static S3ObjectStore createServiceStore(S3ServiceProxy proxy) {
+        return new S3ObjectStore(config, S3ObjectStore.createClientBuilder(proxy.redirectConfig(config)));
     }
 }
