@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Event#AUTHENTICATED}. The frames' method id is the protocol version, and their call id marks a bulk client.
  */
 final class Handshake extends SimpleChannelInboundHandler<Frame> {
-    private static final int PROTOCOL_VERSION = 2;
+    /** Consecutive releases must share it. A new message depends on the cluster format version instead. */
+private static final int PROTOCOL_VERSION = 2;
+
     private static final int CHALLENGE_BYTES = 16;
     private static final int TIMEOUT_SECONDS = 10;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -72,7 +74,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frame> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
         if (frame.methodId() != PROTOCOL_VERSION) {
-            throw createFailure("peer uses protocol version " + frame.methodId() + ", expected " + PROTOCOL_VERSION);
+            throw new RpcException(RpcException.Reason.VERSION_MISMATCH, false, "the peer has protocol version %d, but this release has version %d".formatted(frame.methodId(), PROTOCOL_VERSION));
         }
         boolean isServer = bulkEventLoops != null;
         Channel channel = context.channel();

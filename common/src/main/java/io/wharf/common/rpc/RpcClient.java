@@ -356,7 +356,7 @@ public final class RpcClient implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            closeSession(cause instanceof RpcException e ? e.getReason() : Reason.CONNECTION_LOST, cause.toString());
+            if (cause instanceof RpcException e) { closeSession(e.getReason(), e.getDetail()); } else { closeSession(Reason.CONNECTION_LOST, cause.toString()); }
         }
     }
 }

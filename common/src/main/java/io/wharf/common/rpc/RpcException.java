@@ -10,6 +10,8 @@ public final class RpcException extends RuntimeException {
         /** The connection could not be opened for another reason, or was closed. */
         CONNECTION_LOST,
         AUTHENTICATION_FAILED,
+/** The peer's release has another protocol version. */
+VERSION_MISMATCH,
         TIMEOUT,
         /** The send queue is full, or the payload exceeds {@link RpcTransport#MAX_PAYLOAD_BYTES}. */
         QUEUE_FULL,
@@ -18,11 +20,13 @@ public final class RpcException extends RuntimeException {
     }
 
     private final Reason reason;
+private final String detail;
     private final boolean requestWritten;
 
     public RpcException(Reason reason, boolean requestWritten, String message) {
         super(reason + ": " + message, null, true, false);
         this.reason = reason;
+this.detail = message;
         this.requestWritten = requestWritten;
     }
 
@@ -30,7 +34,12 @@ public final class RpcException extends RuntimeException {
         return reason;
     }
 
-    /** Returns false only if the server has not received the request and never will. */
+    /** Returns the message without the reason. */
+public String getDetail() {
+return detail;
+}
+
+/** Returns false only if the server has not received the request and never will. */
     public boolean isRequestWritten() {
         return requestWritten;
     }

@@ -1,4 +1,8 @@
 package io.wharf.common.rpc;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import java.net.Socket;
+import java.net.ServerSocket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -145,6 +149,19 @@ class RpcTest {
             assertThat(failure.getReason()).isEqualTo(Reason.AUTHENTICATION_FAILED);
             assertThat(failure.isRequestWritten()).isFalse();
             assertThat(echoCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void reportsAnotherProtocolVersion() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RpcClient client = transport.createClient((InetSocketAddress) listener.getLocalSocketAddress());
+            CompletableFuture<RpcException> failure = CompletableFuture.supplyAsync(() -> catchFailure(client, ECHO, TIMEOUT));
+            try (Socket peer = listener.accept()) {
+                ByteBuf challenge = new Frame(Frame.Kind.CHALLENGE, 1, 0, ByteString.copyFrom(new byte[16])).encodeFrame(ByteBufAllocator.DEFAULT);
+                challenge.readBytes(peer.getOutputStream(), challenge.readableBytes()).release();
+                assertThat(failure.get()).hasMessageContainingAll("VERSION_MISMATCH", "protocol version 1");
+            }
         }
     }
 
