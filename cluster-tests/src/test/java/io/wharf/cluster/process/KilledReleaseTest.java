@@ -23,12 +23,12 @@ class KilledReleaseTest {
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
-    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "b6e398dd", "9e5e6f6-b6e398dd"})
+    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "b6e398dd", "9e5e6f6-b6e398dd", "9d61dbd5"})
     void replaysTheLogOfAKilledRelease(String release, @TempDir Path directory) throws Exception {
         ReleasedDataTest.unpackFixture(release + "-killed", Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             checkDatabases(cluster);
-            if (!release.equals("b6e398dd")) {
+            if (release.startsWith("72a5b8e") || release.startsWith("9e5e6f6")) {
                 // The checkpoint of b6e398dd no longer tells which release created a definition, so N'..' means what it
                 // did there.
                 checkDefinitions(cluster, !release.endsWith("b6e398dd"));
@@ -36,10 +36,11 @@ class KilledReleaseTest {
         }
     }
 
-    @Test
-    void restoresTheBackupOfARelease(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+@ValueSource(strings = {"b6e398dd", "9d61dbd5"})
+void restoresTheBackupOfARelease(String release, @TempDir Path directory) throws Exception {
         Path fixtureDirectory = Files.createDirectory(directory.resolve("fixture"));
-        ReleasedDataTest.unpackFixture("b6e398dd-killed", fixtureDirectory);
+        ReleasedDataTest.unpackFixture(release + "-killed", fixtureDirectory);
         try (TestCluster cluster = TestCluster.restoreBackup(
                 directory, List.of(fixtureDirectory.resolve("backup").toString()), "ingest")) {
             checkDatabases(cluster);

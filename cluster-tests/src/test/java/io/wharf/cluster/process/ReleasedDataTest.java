@@ -1,4 +1,5 @@
 package io.wharf.cluster.process;
+import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,7 +34,7 @@ class ReleasedDataTest {
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
-    @ValueSource(strings = {"72a5b8e", "9e5e6f6"})
+    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5"})
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
@@ -56,8 +57,8 @@ class ReleasedDataTest {
                                     NODE_ID, "SELECT sum(unflushed_rows) FROM wharf_table_storage WHERE live_rows > 50")
                             == 0);
             awaitAccessMigration(cluster);
-
-            cluster.stopCluster();
+finalizeUpgrade(cluster);
+cluster.stopCluster();
             cluster.startCluster();
             checkRows(cluster, readAllRows(cluster, "wharf"));
             checkConstraints(cluster);
@@ -168,6 +169,14 @@ class ReleasedDataTest {
             assertThat(actualRows.get(index)).as("output line %d", index + 1).isEqualTo(expectedRows.get(index));
         }
         assertThat(actualRows.size()).isEqualTo(expectedRows.size());
+    }
+
+    static void finalizeUpgrade(TestCluster cluster) {
+        List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2", "witness")
+                .map(nodeId -> cluster.getDirectory().resolve(nodeId, "data", "CLUSTER_FORMAT")).toList();
+        assertThat(formatFiles).noneMatch(Files::exists);
+        assertThat(cluster.runWharf("cluster", "finalize-upgrade")).contains("version is now");
+        await().untilAsserted(() -> assertThat(formatFiles).allMatch(Files::exists));
     }
 
     private static void checkConstraints(TestCluster cluster) throws SQLException {
