@@ -58,6 +58,11 @@ public final class Catalog {
         return objects.readValue(createKey(HEARTBEAT_PREFIX, nodeId), Heartbeat.class);
     }
 
+    /** Returns the last heartbeat of this incarnation of {@code node}. */
+    public Optional<Heartbeat> findCurrentHeartbeat(NodeRecord node) {
+        return findHeartbeat(node.getNodeId()).filter(heartbeat -> heartbeat.incarnation() == node.incarnation());
+    }
+
     /** The write is conditional, so that one that timed out earlier cannot replace it later. Throws 57P03 if a later incarnation has pins. */
     public void writePins(String nodeId, NodePins pins) {
         objects.updateValue(createKey(PINS_PREFIX, nodeId), NodePins.class, new NodePins(0, Map.of()), stored -> {

@@ -22,8 +22,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<DatabaseStatus> databas
                         nodeId,
                         new NodeStatus(
                                 node,
-                                catalog.findHeartbeat(nodeId)
-                                        .filter(heartbeat -> heartbeat.incarnation() == node.incarnation()))));
+                                catalog.findCurrentHeartbeat(node))));
         List<DatabaseStatus> databases = topology.getLiveDatabases().stream()
                 .sorted(Comparator.comparing(DatabaseRecord::name))
                 .map(database -> new DatabaseStatus(

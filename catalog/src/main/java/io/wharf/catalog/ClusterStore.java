@@ -148,7 +148,12 @@ public final class ClusterStore implements ObjectStore {
         }
     }
 
-    private String qualifyKey(String key) {
+    @Override
+public long getThrottledRequestCount() {
+return storage.getThrottledRequestCount();
+}
+
+private String qualifyKey(String key) {
         return key.equals(ClusterIdentity.KEY) ? key : keyPrefix + key;
     }
 

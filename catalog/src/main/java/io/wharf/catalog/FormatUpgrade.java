@@ -42,8 +42,7 @@ public final class FormatUpgrade {
     private static NodeRelease readRelease(Catalog catalog, NodeRecord node) {
         return new NodeRelease(
                 node.getNodeId(),
-                catalog.findHeartbeat(node.getNodeId())
-                        .filter(heartbeat -> heartbeat.incarnation() == node.incarnation())
+                catalog.findCurrentHeartbeat(node)
                         .map(Heartbeat::supportedFormatVersion));
     }
 

@@ -85,6 +85,16 @@ class FormatUpgradeTest {
     }
 
     @Test
+    void tellsTheReleaseOfEachIncarnation() {
+        NodeReleases releases = new NodeReleases(catalog);
+        for (int version : List.of(INITIAL_VERSION, LATEST_VERSION, INITIAL_VERSION)) {
+            startNode("etl-0", version);
+            Topology topology = catalog.readTopology();
+            assertThat(releases.mayRunEarlierRelease(topology, topology.nodes().get("etl-0"))).isEqualTo(version == INITIAL_VERSION);
+        }
+    }
+
+    @Test
     void namesTheCommandThatAllowsAFeature() {
         ClusterFormat format = new ClusterFormat(INITIAL_VERSION);
         assertThatThrownBy(() -> format.requireFeature(FormatFeature.DATA_BUCKET))

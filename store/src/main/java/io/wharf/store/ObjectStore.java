@@ -75,7 +75,12 @@ public interface ObjectStore {
                 .toList();
     }
 
-    /** Reads the wall clocks of a few of the store's servers. A store without servers returns none. */
+    /** Returns how often the store has asked this client to lower its request rate. */
+default long getThrottledRequestCount() {
+return 0;
+}
+
+/** Reads the wall clocks of a few of the store's servers. A store without servers returns none. */
     default List<ClockReading> readClocks() {
         return List.of();
     }

@@ -1,4 +1,6 @@
 package io.wharf.executor.distributed;
+import java.util.Objects;
+import io.wharf.common.ClusterFormat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -25,8 +27,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * a worker needs no state of the database. Each part has its own connection, and closing that cancels the part.
  */
 public final class ScanWorker {
-    /** Must rise when the messages or the records of a {@link Plan} change. */
-    static final int PROTOCOL_VERSION = 2;
+    /** Must rise when the messages or the meaning of a {@link Plan} change. */
+private static final int MESSAGE_VERSION = 3;
+
+static final int PROTOCOL_VERSION = Objects.hash(MESSAGE_VERSION, ClusterFormat.LATEST_VERSION, RecordFingerprint.computeFingerprint(Plan.class));
 
     static final int RUN_PART_METHOD_ID = 100;
     static final int PING_METHOD_ID = 101;

@@ -1,4 +1,6 @@
 package io.wharf.server.node;
+import io.wharf.catalog.NodeReleases;
+import io.wharf.catalog.Catalog;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -38,7 +40,7 @@ final class GroupScans implements AutoCloseable {
     private final RpcTransport transport;
     private final RpcTransport blockTransport;
     private final QueryExecutor executor;
-    private volatile Supplier<Topology> topologySupplier = () -> Topology.EMPTY;
+    private volatile Supplier<List<ScanPeer>> peerSupplier = List::of;
 
     /** Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
     GroupScans(
@@ -74,11 +76,12 @@ final class GroupScans implements AutoCloseable {
         WriteWorker writeWorker = new WriteWorker(worker, writeExecutor, tableStorage);
         writeWorker.registerHandler(commits.getServer());
         worker.registerHandlers(commits.getServer());
-        topologySupplier = commits::getTopology;
         PartitionedCache cache = new PartitionedCache(
                 tableStorage.getBlockCache(), this::listPeers, blockTransport, settings, PEER_READ_TIMEOUT);
         cache.registerHandler(commits.getServer());
         tableStorage.getBlockCache().setPeers(cache);
+        NodeReleases releases = new NodeReleases(new Catalog(commits.getEnvironment().store()));
+peerSupplier = () -> selectPeers(commits.getTopology(), releases);
         FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())
                 .register(registry);
         Gauge.builder("wharf.scan.running.parts", worker::getRunningPartCount).register(registry);
@@ -86,11 +89,16 @@ final class GroupScans implements AutoCloseable {
     }
 
     private List<ScanPeer> listPeers() {
+return peerSupplier.get();
+}
+
+/** A peer of a later release refuses this node's parts itself. */
+private List<ScanPeer> selectPeers(Topology topology, NodeReleases releases) {
         List<ScanPeer> peers = new ArrayList<>();
-        for (NodeRecord node : topologySupplier.get().nodes().values()) {
+        for (NodeRecord node : topology.nodes().values()) {
             if (node.isUp()
                     && node.getGroupName().equals(address.groupName())
-                    && !node.getNodeId().equals(address.nodeId())) {
+                    && !node.getNodeId().equals(address.nodeId()) && !releases.mayRunEarlierRelease(topology, node)) {
                 peers.add(new ScanPeer(
                         node.getNodeId(), node.address().host(), node.address().rpcPort()));
             }
