@@ -101,7 +101,7 @@ public final class Catalog {
     }
 
     /** Encodes {@code name} in hexadecimal, so that user input cannot address another key. */
-    private static String createKey(String prefix, String name) {
+    static String createKey(String prefix, String name) {
         return prefix + BaseEncoding.base16().lowerCase().encode(name.getBytes(StandardCharsets.UTF_8));
     }
 }

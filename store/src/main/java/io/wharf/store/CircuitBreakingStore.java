@@ -25,7 +25,8 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     private static final int TICKS_PER_TIMEOUT = 30;
 
     private final ObjectStore store;
-    private final Duration timeout;
+    private final String storeName;
+private final Duration timeout;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("store-monitor-", 0).daemon().factory());
 
@@ -35,6 +36,11 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     private volatile long throttledRequestCount;
 
 public CircuitBreakingStore(ObjectStore store, Duration timeout) {
+this(store, "storage", timeout);
+}
+
+public CircuitBreakingStore(ObjectStore store, String storeName, Duration timeout) {
+this.storeName = storeName;
         this.store = store;
         this.timeout = timeout;
         long tickNanos = timeout.toNanos() / TICKS_PER_TIMEOUT;
@@ -130,7 +136,7 @@ public CircuitBreakingStore(ObjectStore store, Duration timeout) {
     private <T> T runRequest(Supplier<T> request) {
         if (!isAvailable()) {
             throw new StoreUnavailableException(
-                    "storage has answered no request of this node for over %d ms".formatted(timeout.toMillis()), null);
+                    "%s has answered no request of this node for over %d ms".formatted(storeName, timeout.toMillis()), null);
         }
         T result = request.get();
         silentTickCount.set(0);

@@ -114,12 +114,17 @@ public final class TestCluster implements AutoCloseable {
     /** Starts a cluster with one node in each of {@code groupNames} from the backup that {@code sourceArguments} select. */
     public static TestCluster restoreBackup(Path directory, List<String> sourceArguments, String... groupNames)
             throws IOException {
+return restoreConfigured(directory, sourceArguments, "", groupNames);
+}
+
+/** Like {@link #restoreBackup}, with the {@code extraConfiguration} of {@link #startConfigured}. */
+public static TestCluster restoreConfigured(Path directory, List<String> sourceArguments, String extraConfiguration, String... groupNames) throws IOException {
         TestCluster cluster = new TestCluster(directory, Programs::runWharf);
         cluster.runWharf(Stream.concat(
                         Stream.of(
                                 "restore",
                                 "--base-port=" + cluster.ports.getBasePort(),
-                                "--config=" + writeConfiguration(directory, "", groupNames)),
+                                "--config=" + writeConfiguration(directory, extraConfiguration, groupNames)),
                         sourceArguments.stream())
                 .toArray(String[]::new));
         return cluster;

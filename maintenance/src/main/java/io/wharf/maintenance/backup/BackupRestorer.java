@@ -44,14 +44,17 @@ public final class BackupRestorer {
     }
 
     public void restoreBackup(ObjectStore storage) {
-        restoreBackup(storage, UnaryOperator.identity());
+        restoreBackup(storage, UnaryOperator.identity(), UnaryOperator.identity());
     }
 
-    /** No compute node can open {@code storage} until this returns, and an interrupted call can be repeated. */
-    public void restoreBackup(ObjectStore storage, UnaryOperator<AccessPolicy> policyUpdate) {
+    /**
+ * No compute node can open {@code storage} until this returns, and an interrupted call can be repeated.
+ * {@code bucketAttacher} adds the data bucket, if any, to the new cluster's store.
+ */
+public void restoreBackup(ObjectStore storage, UnaryOperator<ObjectStore> bucketAttacher, UnaryOperator<AccessPolicy> policyUpdate) {
         ClusterIdentity identity = ClusterIdentity.beginRestore(storage);
         Stopwatch sinceClaim = Stopwatch.createStarted();
-        ClusterStore store = new ClusterStore(storage, identity, Ticker.systemTicker());
+        ObjectStore store = bucketAttacher.apply(new ClusterStore(storage, identity, Ticker.systemTicker()));
         Catalog catalog = new Catalog(store);
         SortedMap<String, DatabaseRecord> records = new TreeMap<>();
         for (BackupManifest.Database database : manifest.databases()) {

@@ -1,4 +1,8 @@
 package io.wharf.server.cli;
+import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.DataMover;
+import io.wharf.server.node.StoreConnection;
+import java.util.LongSummaryStatistics;
 
 import io.wharf.common.ClusterFormat;
 import io.wharf.server.config.Configuration;
@@ -136,6 +140,22 @@ final class ClusterCommand {
                         "The cluster format version is %s %d.%n",
                         previousVersion == ClusterFormat.LATEST_VERSION ? "already" : "now",
                         ClusterFormat.LATEST_VERSION);
+    }
+
+    @Command(name = "move-data", description = "Moves any running cluster's data files, indexes and checkpoints to the bucket storage.data_s3.")
+    void moveData(@ArgGroup(multiplicity = "1") ClusterTarget target) throws IOException {
+        try (StoreConnection connection = new StoreConnection(target.readConfiguration())) {
+            LongSummaryStatistics sizes = DataMover.moveData(connection.addBucket(ClusterStore.openExisting(connection.getStore())));
+            getOutput().printf("Moved %,d objects of %,d bytes. New data goes to the bucket.%n", sizes.getCount(), sizes.getSum());
+        }
+    }
+
+    @Command(name = "claim-bucket", description = "Lets a cluster use its data bucket after all its storage nodes have changed their addresses. On a copy, it destroys the original.")
+    void claimBucket(@ArgGroup(multiplicity = "1") ClusterTarget target) throws IOException {
+        try (StoreConnection connection = new StoreConnection(target.readConfiguration())) {
+            connection.addBucket(ClusterStore.openExisting(connection.getStore())).bucket().transferClaim();
+            getOutput().println("The data in the bucket belongs to the configured storage nodes.");
+        }
     }
 
     static void printConnectionCommands(

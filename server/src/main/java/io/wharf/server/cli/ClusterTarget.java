@@ -43,7 +43,7 @@ final class ClusterTarget {
     Storage openStorage(Closer closer) throws IOException {
         StoreConnection connection = new StoreConnection(readConfiguration());
         closer.register(connection::close);
-        ClusterStore store = ClusterStore.openExisting(connection.getStore());
+        ObjectStore store = connection.addBucket(ClusterStore.openExisting(connection.getStore()));
         Catalog catalog = new Catalog(store);
         Topology topology = catalog.readTopology();
         if (topology.equals(Topology.EMPTY)

@@ -1,4 +1,5 @@
 package io.wharf.server.cli;
+import java.util.function.UnaryOperator;
 
 import com.google.common.io.Closer;
 import io.wharf.maintenance.backup.BackupRestorer;
@@ -49,7 +50,7 @@ final class RestoreCommand implements Callable<Integer> {
             } else {
                 try (StoreConnection connection =
                         new StoreConnection(ConfigurationFile.readConfiguration(configurationFile))) {
-                    restorer.restoreBackup(connection.getStore());
+                    restorer.restoreBackup(connection.getStore(), connection::addBucketToNewCluster, UnaryOperator.identity());
                 }
             }
             System.out.printf(

@@ -1,4 +1,5 @@
 package io.wharf.server.console;
+import io.wharf.catalog.SplitStore;
 
 import com.google.common.collect.Maps;
 import io.wharf.catalog.ClusterStore;
@@ -47,7 +48,7 @@ record ClusterSample(
                             .exceptionally(_ -> null))
                     .toList();
             Map<Integer, CompletableFuture<Optional<StorageNodeStatus>>> storageCalls = new HashMap<>();
-            if (commits.getEnvironment().store() instanceof CircuitBreakingStore breaker
+            if (commits.getEnvironment().store() instanceof SplitStore split && split.logStore() instanceof CircuitBreakingStore breaker
                     && breaker.getDelegate() instanceof ClusterStore cluster
                     && cluster.getStorage() instanceof ReplicatedObjectStore store) {
                 store.listNodes()

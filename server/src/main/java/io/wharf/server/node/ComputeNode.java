@@ -1,4 +1,6 @@
 package io.wharf.server.node;
+import io.wharf.catalog.DataBucket;
+import io.wharf.catalog.SplitStore;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -90,8 +92,9 @@ public record ComputeNode(
         RpcTransport transport = clusterStore.getKeyPrefix().isEmpty()
                 ? connection.getTransport()
                 : runtime.addService(StoreConnection.createTransport(configuration, clusterStore.getKeyPrefix()));
-        CircuitBreakingStore store =
-                runtime.addService(new CircuitBreakingStore(clusterStore, CommitOptions.DEFAULT.failureTimeout()));
+        CircuitBreakingStore logStore = runtime.addService(new CircuitBreakingStore(clusterStore, CommitOptions.DEFAULT.failureTimeout()));
+SplitStore store = StoreConnection.retryUntilAvailable(() -> connection.addBucket(logStore));
+prepareBucket(store.bucket());
         CacheDirectory cache = CacheDirectory.openDirectory(directory.resolve("cache"));
         Path cacheDirectory = cache.path();
         TableStorage tableStorage = openTableStorage(store, cache);
@@ -123,7 +126,8 @@ public record ComputeNode(
             RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
             return CommitService.start(address, environment);
         }));
-        commits.setPrefetchListener(executor::warmFiles);
+        StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
+commits.setPrefetchListener(executor::warmFiles);
         WriteSplitter writeSplitter = scans.joinGroup(
                 commits,
                 executor.withoutColumnCache(general),
@@ -155,18 +159,31 @@ public record ComputeNode(
                 engine,
                 ProtocolOptions.createDefault(
                         sqlAddress, configuration.compute().maxConnections(), clientTls)));
-        registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, store);
+        registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
+Gauge.builder("wharf.data.bucket.unavailable", () -> connection.isDataBucketAvailable() ? 0 : 1).register(runtime.getMeterRegistry());
         runtime.addService(new ActivityRecorder(engine, server, commits));
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
         runtime.setCauseSupplier(() -> describeOversizedDatabases(commits.countOversizedDatabases()));
-        runtime.markStarted(() -> !store.isAvailable()
+        runtime.markStarted(() -> !logStore.isAvailable()
                 ? NodeState.UNAVAILABLE
                 : commits.getTopology().isReplaced(commits.getNode())
                         ? NodeState.REPLACED
                         : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
+    }
+
+    /** Stops a node that has the wrong bucket. One that cannot reach it starts, and checks it at the first use. */
+    private static void prepareBucket(DataBucket bucket) throws IOException {
+        StoreConnection.runUntilAvailable(bucket::attachToNewCluster);
+        try {
+            if (bucket.findStore().isEmpty() && bucket.isConfigured()) {
+                LOG.warn("storage.data_s3 is not used until wharf cluster move-data has run");
+            }
+        } catch (StoreUnavailableException e) {
+            LOG.warn("cannot check the data bucket: {}", e.getMessage());
+        }
     }
 
     /** The node stays up, since it serves the other databases. {@code /health} needs no login, so it names none. */

@@ -1,4 +1,12 @@
 package io.wharf.server.node;
+import io.wharf.catalog.ClusterIdentity;
+import io.wharf.catalog.DataBucket;
+import io.wharf.catalog.SplitStore;
+import io.wharf.store.CircuitBreakingStore;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStore;
@@ -28,25 +36,32 @@ import org.slf4j.LoggerFactory;
 public final class StoreConnection implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreConnection.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
+    private static final Duration DATA_BUCKET_TIMEOUT = Duration.ofSeconds(10);
+private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
 
     private final RpcTransport transport;
     private final ObjectStore store;
-    private final Runnable storeCloser;
+    private final List<Runnable> closers = new CopyOnWriteArrayList<>();
+private final @Nullable S3Config dataBucketConfig;
+private final List<String> storageAddresses;
+private volatile BooleanSupplier dataBucketAvailability = () -> true;
 
     /** Bulk traffic counts against the share of {@code groupName}. */
     public StoreConnection(Configuration configuration, String groupName) throws IOException {
-        transport = createTransport(configuration);
+        Configuration.S3 dataS3 = configuration.storage().dataS3();
+dataBucketConfig = dataS3 == null ? null : dataS3.readClientConfig();
+storageAddresses = configuration.storage().nodes().stream().filter(node -> !node.isEmpty()).toList();
+transport = createTransport(configuration);
         Configuration.S3 s3 = configuration.storage().s3();
         if (s3 == null) {
             ReplicatedObjectStore replicatedStore =
                     new ReplicatedObjectStore(configuration.storage().resolveAddresses(), transport, groupName);
             store = replicatedStore;
-            storeCloser = replicatedStore::close;
+            closers.add(replicatedStore::close);
         } else {
             S3ObjectStore s3Store = openBucket(s3.readClientConfig());
             store = s3Store;
-            storeCloser = s3Store::close;
+            closers.add(s3Store::close);
         }
     }
 
@@ -92,6 +107,32 @@ public final class StoreConnection implements AutoCloseable {
         return store;
     }
 
+    /** Returns the objects of {@code clusterStore} and of its data bucket, to which this sends no request. */
+    public SplitStore addBucket(ObjectStore clusterStore) {
+        return new SplitStore(clusterStore, new DataBucket(clusterStore, dataBucketConfig == null ? null : connectToBucket(dataBucketConfig, clusterStore)));
+    }
+
+    /** Like {@link #addBucket}, and attaches the bucket if no compute node has registered yet. */
+    public SplitStore addBucketToNewCluster(ObjectStore clusterStore) {
+        SplitStore splitStore = addBucket(clusterStore);
+        splitStore.bucket().attachToNewCluster();
+        return splitStore;
+    }
+
+    boolean isDataBucketAvailable() {
+        return dataBucketAvailability.getAsBoolean();
+    }
+
+    private DataBucket.Connection connectToBucket(S3Config config, ObjectStore clusterStore) {
+        String clusterId = ClusterIdentity.findIdentity(clusterStore).orElseThrow(() -> new UsageException("the storage holds no cluster; start a compute node first")).id();
+        S3ObjectStore bucket = S3ObjectStore.createUnprobed(config, "clusters/" + clusterId + "/");
+        closers.add(bucket::close);
+        CircuitBreakingStore breaker = new CircuitBreakingStore(bucket, "the bucket " + config, DATA_BUCKET_TIMEOUT);
+        closers.add(breaker::close);
+        dataBucketAvailability = breaker::isAvailable;
+        return new DataBucket.Connection(breaker, bucket.getLocation(), storageAddresses, () -> openBucket(config).close());
+    }
+
     /** Reads which cluster the storage holds, and returns its catalog. */
     public Catalog openCatalog() {
         return new Catalog(ClusterStore.openExisting(store));
@@ -120,6 +161,14 @@ public final class StoreConnection implements AutoCloseable {
         return transport;
     }
 
+    /** Like {@link #retryUntilAvailable}, without a result. */
+    static void runUntilAvailable(Runnable action) throws IOException {
+        var _ = retryUntilAvailable(() -> {
+            action.run();
+            return action;
+        });
+    }
+
     /** Returns the result of {@code action}, which is repeated for as long as storage is unavailable. */
     static <T> T retryUntilAvailable(Supplier<T> action) throws IOException {
         AtomicReference<T> result = new AtomicReference<>();
@@ -141,7 +190,7 @@ public final class StoreConnection implements AutoCloseable {
 
     @Override
     public void close() {
-        storeCloser.run();
+        closers.reversed().forEach(Runnable::run);
         transport.close();
     }
 }

@@ -157,7 +157,12 @@ builder.addPlugin(LegacyMd5Plugin.create());
         return builder;
     }
 
-    @Override
+    /** Returns the bucket and the prefix, without the endpoint, which may differ between hosts. */
+public String getLocation() {
+return "s3://" + config.bucket() + "/" + config.keyPrefix();
+}
+
+@Override
     public String putObject(String key, ByteString content) {
         return callStore(key, () -> DataKeys.isDataKey(key) ? FileUploader.uploadPayload(client, config.bucket(), qualifyKey(key), Payload.fromBytes(content)) : writer.putUnconditionally(qualifyKey(key), content));
     }

@@ -1,0 +1,167 @@
+package io.wharf.catalog;
+
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.ObjectStore;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bucket that holds the data objects of a cluster whose log is on storage nodes. The catalog records whether the cluster has
+ * attached one, which is permanent. A process uses its configured bucket only after finding the cluster's claim in it. Thread-safe.
+ */
+public final class DataBucket {
+    private static final String ATTACHMENT_KEY = "catalog/data-bucket";
+    private static final String READER_PREFIX = "catalog/data-bucket-readers/";
+    private static final String CLAIM_KEY = "claim";
+
+    /**
+     * A process's access to the bucket.
+     *
+     * @param store the keys of this cluster alone
+     * @param location the bucket's name and prefix
+     * @param storageAddresses the configured storage nodes, which tell a cluster from a copy of its disks
+     * @param probe throws if the bucket is unfit for a cluster
+     */
+    public record Connection(ObjectStore store, String location, List<String> storageAddresses, Runnable probe) {}
+
+    private record Attachment(String location) {}
+
+    private record Claim(List<String> storageAddresses) {}
+
+    private record Reader(int processToken, String location) {}
+
+    private final Catalog catalog;
+    private final JsonObjects catalogObjects;
+    private final @Nullable Connection connection;
+    private volatile Optional<Attachment> attachment = Optional.empty();
+    private volatile boolean verified;
+
+    /** {@code connection} is null if the process has no bucket configured. */
+    public DataBucket(ObjectStore logStore, @Nullable Connection connection) {
+        this.catalog = new Catalog(logStore);
+        this.catalogObjects = new JsonObjects(logStore);
+        this.connection = connection;
+    }
+
+    public boolean isConfigured() {
+        return connection != null;
+    }
+
+    /** Returns empty only if no bucket was attached before the call. Throws 55000 if this process has another bucket, or none. */
+    public Optional<ObjectStore> findStore() {
+        return findAttachment().map(attached -> {
+            Connection configured = getConnection();
+            if (!verified) {
+                verifyClaim(configured, attached);
+                verified = true;
+            }
+            return configured.store();
+        });
+    }
+
+    /** Attaches the configured bucket, if there is one and the cluster has no topology yet. */
+    public void attachToNewCluster() {
+        if (connection != null && catalog.readTopology().equals(Topology.EMPTY) && findAttachment().isEmpty()) {
+            writeAttachment(connection);
+        }
+    }
+
+    /** Records that the process of {@code node} has the bucket configured, which {@link #attachToRunningCluster} requires. */
+    public void registerReader(NodeRecord node) {
+        if (connection != null && findAttachment().isEmpty()) {
+            catalogObjects.writeValue(getReaderKey(node), new Reader(node.processToken(), connection.location()));
+        }
+    }
+
+    /** Makes all nodes write new data objects to the configured bucket. Throws 55000 if a running node could not read them. */
+    public void attachToRunningCluster() {
+        if (findAttachment().isPresent()) {
+            return;
+        }
+        Connection configured = getConnection();
+        Topology topology = catalog.readTopology();
+        new ClusterFormat(topology.formatVersion()).requireFeature(FormatFeature.DATA_BUCKET);
+        List<String> nodeIds = topology.getUpNodes().stream()
+                .filter(node -> !catalogObjects.readValue(getReaderKey(node), Reader.class)
+                        .equals(Optional.of(new Reader(node.processToken(), configured.location()))))
+                .map(NodeRecord::getNodeId)
+                .toList();
+        if (!nodeIds.isEmpty()) {
+            throw createStateError("restart the nodes %s with %s as storage.data_s3 first".formatted(nodeIds, configured.location()));
+        }
+        writeAttachment(configured);
+    }
+
+    /** Gives the attached bucket to the configured storage nodes, on the operator's word that the former ones no longer run. */
+    public void transferClaim() {
+        findAttachment().ifPresent(attached -> {
+            var _ = readClaim(getConnection(), attached);
+            writeClaim(getConnection());
+        });
+    }
+
+    private Optional<Attachment> findAttachment() {
+        Optional<Attachment> known = attachment;
+        if (known.isEmpty()) {
+            known = catalogObjects.readValue(ATTACHMENT_KEY, Attachment.class);
+            attachment = known;
+        }
+        return known;
+    }
+
+    private Connection getConnection() {
+        if (connection == null) {
+            throw createStateError("the configuration must set storage.data_s3"
+                    + attachment.map(attached -> ", because the cluster keeps its data in " + attached.location()).orElse(""));
+        }
+        return connection;
+    }
+
+    /** Of concurrent calls with different buckets, only the winner's keeps its claim. */
+    private void writeAttachment(Connection configured) {
+configured.probe().run();
+        writeClaim(configured);
+        Attachment absent = new Attachment("");
+        Attachment proposed = new Attachment(configured.location());
+        if (!catalogObjects.updateValue(ATTACHMENT_KEY, Attachment.class, absent, stored -> stored.equals(absent) ? proposed : stored).equals(proposed)) {
+            configured.store().deleteObject(CLAIM_KEY);
+        }
+    }
+
+    private static void verifyClaim(Connection configured, Attachment attached) {
+        List<String> addresses = readClaim(configured, attached).storageAddresses();
+        if (Collections.disjoint(addresses, configured.storageAddresses())) {
+            throw createStateError(
+                    "the data in %s belongs to the storage nodes %s, and a copy of their disks must not share it. If they have moved to %s, run wharf cluster claim-bucket"
+                            .formatted(configured.location(), addresses, configured.storageAddresses()));
+        }
+        if (!addresses.containsAll(configured.storageAddresses())) {
+            writeClaim(configured);
+        }
+    }
+
+    private static Claim readClaim(Connection configured, Attachment attached) {
+        return new JsonObjects(configured.store())
+                .readValue(CLAIM_KEY, Claim.class)
+                .orElseThrow(() -> createStateError(
+                        "storage.data_s3 names %s, which does not hold this cluster's data; the cluster stored it in %s"
+                                .formatted(configured.location(), attached.location())));
+    }
+
+    private static void writeClaim(Connection configured) {
+        new JsonObjects(configured.store()).writeValue(CLAIM_KEY, new Claim(configured.storageAddresses()));
+    }
+
+    private static String getReaderKey(NodeRecord node) {
+        return Catalog.createKey(READER_PREFIX, node.getNodeId());
+    }
+
+    private static WharfException createStateError(String message) {
+        return new WharfException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    }
+}

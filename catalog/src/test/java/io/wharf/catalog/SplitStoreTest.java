@@ -1,0 +1,166 @@
+package io.wharf.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.wharf.common.ClusterFormat;
+import io.wharf.store.InMemoryObjectStore;
+import io.wharf.store.ObjectStore;
+import io.wharf.store.ObjectStore.ObjectPage;
+import io.wharf.store.StoreUnavailableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SplitStoreTest {
+    private static final String DATA_PREFIX = "databases/id/data/";
+    private static final String FILE_KEY = DATA_PREFIX + "file";
+    private static final String CHUNK_KEY = "databases/id/checkpoints/chunk";
+    private static final ByteString CONTENT = ByteString.copyFromUtf8("content");
+
+    private static final class ObservedStore extends InMemoryObjectStore {
+        Runnable afterRead = () -> {};
+        boolean refusesPuts;
+
+        @Override
+        public Optional<StoredObject> getObject(String key) {
+            Optional<StoredObject> object = super.getObject(key);
+            afterRead.run();
+            return object;
+        }
+
+        @Override
+        public synchronized ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
+            ObjectPage page = super.listObjects(prefix, startAfterKey, maxKeyCount);
+            afterRead.run();
+            return page;
+        }
+
+        @Override
+        public String putObject(String key, ByteString content) {
+            if (refusesPuts) {
+                throw new StoreUnavailableException("outage", null);
+            }
+            return super.putObject(key, content);
+        }
+    }
+
+    private final ObservedStore logStore = new ObservedStore();
+    private final ObservedStore bucket = new ObservedStore();
+    private final Catalog catalog = new Catalog(logStore);
+    private final SplitStore store = createStore(bucket, "a:1", "b:1");
+
+    @Test
+    void storesOnlyDataObjectsInTheBucket() {
+        store.bucket().attachToNewCluster();
+        List<String> keys = List.of(FILE_KEY, CHUNK_KEY, "databases/id/root");
+        keys.forEach(key -> store.putObject(key, CONTENT));
+        assertThat(listKeys(bucket)).containsExactly(CHUNK_KEY, FILE_KEY);
+        assertThat(listKeys(logStore)).containsExactly("databases/id/root");
+        store.deleteObjects(keys);
+        assertThat(listKeys(bucket)).isEmpty();
+        assertThat(listKeys(logStore)).isEmpty();
+    }
+
+    @Test
+    void keepsOnlyCheckpointsInTheLogStoreDuringAnOutage() {
+        store.bucket().attachToNewCluster();
+        bucket.refusesPuts = true;
+        store.putObject(CHUNK_KEY, CONTENT);
+        assertThatThrownBy(() -> store.putObject(FILE_KEY, CONTENT)).isInstanceOf(StoreUnavailableException.class);
+        assertThat(listKeys(logStore)).containsExactly(CHUNK_KEY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void findsAnObjectThatMovesBetweenTwoRequests(int precedingRequestCount) {
+        store.bucket().registerReader(createCluster(ClusterFormat.LATEST_VERSION));
+        store.putObject(FILE_KEY, CONTENT);
+        AtomicInteger requestCount = new AtomicInteger();
+        logStore.afterRead = () -> {
+            if (requestCount.incrementAndGet() == precedingRequestCount) {
+                assertThat(DataMover.moveData(createStore(bucket, "a:1")).getCount()).isOne();
+            }
+        };
+        bucket.afterRead = logStore.afterRead;
+        for (int round = 0; round < 2; round++) {
+            assertThat(store.listAllObjects(DATA_PREFIX)).hasSize(1);
+            assertThat(store.getObject(FILE_KEY)).isPresent();
+        }
+        assertThat(listKeys(logStore)).isEmpty();
+    }
+
+    @Test
+    void listsTheUnionOfBothStoresInPages() {
+        store.bucket().attachToNewCluster();
+        Random random = new Random(1);
+        TreeSet<String> expectedKeys = new TreeSet<>();
+        for (int round = 0; round < 200; round++) {
+            String key = DATA_PREFIX + random.nextInt(150);
+            expectedKeys.add(key);
+            (random.nextBoolean() ? logStore : bucket).putObject(key, CONTENT);
+            List<String> keys = new ArrayList<>();
+            ObjectPage page;
+            do {
+                page = store.listObjects(DATA_PREFIX, keys.isEmpty() ? "" : keys.getLast(), random.nextInt(1, 9));
+                page.objects().forEach(object -> keys.add(object.key()));
+            } while (page.truncated());
+            assertThat(keys).containsExactlyElementsOf(expectedKeys);
+        }
+    }
+
+    @Test
+    void neverReportsAnObjectAbsentForLackOfTheRightBucket() {
+        SplitStore unconfigured = new SplitStore(logStore, new DataBucket(logStore, null));
+        assertThat(unconfigured.getObject(FILE_KEY)).isEmpty();
+        store.bucket().attachToNewCluster();
+        assertThatThrownBy(() -> unconfigured.getObject(FILE_KEY)).hasMessageContaining("must set storage.data_s3");
+        assertThatThrownBy(() -> createStore(new InMemoryObjectStore(), "a:1").listAllObjects(DATA_PREFIX))
+                .hasMessageContaining("does not hold this cluster's data");
+    }
+
+    @Test
+    void refusesACopyOfTheStorageNodesUntilItClaimsTheBucket() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        assertThat(createStore(bucket, "b:1", "c:1").getObject(FILE_KEY)).isPresent();
+        assertThat(createStore(bucket, "c:1", "d:1").getObject(FILE_KEY)).isPresent();
+        SplitStore copy = createStore(bucket, "x:1", "y:1");
+        assertThatThrownBy(() -> copy.deleteObject(FILE_KEY)).hasMessageContaining("claim-bucket");
+        copy.bucket().transferClaim();
+        assertThat(copy.getObject(FILE_KEY)).isPresent();
+    }
+
+    @Test
+    void movesNothingThatARunningNodeCouldNotRead() {
+        NodeRecord node = createCluster(ClusterFormat.INITIAL_VERSION);
+        assertThatThrownBy(() -> DataMover.moveData(store)).hasMessageContaining("finalize-upgrade");
+        catalog.updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
+        assertThatThrownBy(() -> DataMover.moveData(store)).hasMessageContaining(node.getNodeId());
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        assertThat(bucket.listAllObjects("")).isEmpty();
+    }
+
+    private NodeRecord createCluster(int formatVersion) {
+        NodeRecord node = catalog.updateTopology(topology -> topology.withFormatVersion(formatVersion)
+                .registerNode(new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2), 7)).nodes().get("etl-0");
+        catalog.updateTopology(topology -> topology.createDatabase("id", "wharf", node));
+        return node;
+    }
+
+    private SplitStore createStore(ObjectStore bucketStore, String... storageAddresses) {
+        return new SplitStore(logStore, new DataBucket(logStore, new DataBucket.Connection(bucketStore, "s3://data/", List.of(storageAddresses), () -> {})));
+    }
+
+    private static List<String> listKeys(ObjectStore source) {
+        return source.listAllObjects("databases/").stream().map(ObjectStore.ObjectSummary::key).toList();
+    }
+}
