@@ -68,7 +68,9 @@ ALTER TABLE orders ADD COLUMN source text NOT NULL DEFAULT 'legacy', ADD COLUMN 
 INSERT INTO orders (id, ordered_on, source, fee) VALUES (80001, '2024-01-01', 'api', NULL);
 SELECT source, fee, tags, count(*) FROM orders GROUP BY 1, 2, 3;
 SELECT count(*) FROM orders WHERE source = 'legacy' AND fee > 1;
-ALTER TABLE orders ADD COLUMN loaded_at timestamptz NOT NULL DEFAULT now(); -- refused
+ALTER TABLE orders ADD COLUMN loaded_at timestamptz NOT NULL DEFAULT now();
+SELECT count(loaded_at), count(DISTINCT loaded_at) FROM orders;
+ALTER TABLE orders DROP COLUMN loaded_at;
 ALTER TABLE orders DROP COLUMN note;
 ALTER TABLE orders ADD COLUMN note int;
 ALTER TABLE orders RENAME COLUMN amount TO total;
