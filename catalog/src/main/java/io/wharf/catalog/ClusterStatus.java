@@ -18,11 +18,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<DatabaseStatus> databas
         Topology topology = catalog.readTopology();
         Map<String, NodeStatus> nodes = new TreeMap<>();
         topology.nodes()
-                .forEach((nodeId, node) -> nodes.put(
-                        nodeId,
-                        new NodeStatus(
-                                node,
-                                catalog.findCurrentHeartbeat(node))));
+                .forEach((nodeId, node) -> nodes.put(nodeId, new NodeStatus(node, catalog.findCurrentHeartbeat(node))));
         List<DatabaseStatus> databases = topology.getLiveDatabases().stream()
                 .sorted(Comparator.comparing(DatabaseRecord::name))
                 .map(database -> new DatabaseStatus(

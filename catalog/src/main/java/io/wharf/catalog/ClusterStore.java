@@ -149,11 +149,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-public long getThrottledRequestCount() {
-return storage.getThrottledRequestCount();
-}
+    public long getThrottledRequestCount() {
+        return storage.getThrottledRequestCount();
+    }
 
-private String qualifyKey(String key) {
+    private String qualifyKey(String key) {
         return key.equals(ClusterIdentity.KEY) ? key : keyPrefix + key;
     }
 

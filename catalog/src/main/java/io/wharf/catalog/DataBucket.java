@@ -66,7 +66,9 @@ public final class DataBucket {
 
     /** Attaches the configured bucket, if there is one and the cluster has no topology yet. */
     public void attachToNewCluster() {
-        if (connection != null && catalog.readTopology().equals(Topology.EMPTY) && findAttachment().isEmpty()) {
+        if (connection != null
+                && catalog.readTopology().equals(Topology.EMPTY)
+                && findAttachment().isEmpty()) {
             writeAttachment(connection);
         }
     }
@@ -87,12 +89,14 @@ public final class DataBucket {
         Topology topology = catalog.readTopology();
         new ClusterFormat(topology.formatVersion()).requireFeature(FormatFeature.DATA_BUCKET);
         List<String> nodeIds = topology.getUpNodes().stream()
-                .filter(node -> !catalogObjects.readValue(getReaderKey(node), Reader.class)
+                .filter(node -> !catalogObjects
+                        .readValue(getReaderKey(node), Reader.class)
                         .equals(Optional.of(new Reader(node.processToken(), configured.location()))))
                 .map(NodeRecord::getNodeId)
                 .toList();
         if (!nodeIds.isEmpty()) {
-            throw createStateError("restart the nodes %s with %s as storage.data_s3 first".formatted(nodeIds, configured.location()));
+            throw createStateError(
+                    "restart the nodes %s with %s as storage.data_s3 first".formatted(nodeIds, configured.location()));
         }
         writeAttachment(configured);
     }
@@ -117,18 +121,23 @@ public final class DataBucket {
     private Connection getConnection() {
         if (connection == null) {
             throw createStateError("the configuration must set storage.data_s3"
-                    + attachment.map(attached -> ", because the cluster keeps its data in " + attached.location()).orElse(""));
+                    + attachment
+                            .map(attached -> ", because the cluster keeps its data in " + attached.location())
+                            .orElse(""));
         }
         return connection;
     }
 
     /** Of concurrent calls with different buckets, only the winner's keeps its claim. */
     private void writeAttachment(Connection configured) {
-configured.probe().run();
+        configured.probe().run();
         writeClaim(configured);
         Attachment absent = new Attachment("");
         Attachment proposed = new Attachment(configured.location());
-        if (!catalogObjects.updateValue(ATTACHMENT_KEY, Attachment.class, absent, stored -> stored.equals(absent) ? proposed : stored).equals(proposed)) {
+        if (!catalogObjects
+                .updateValue(
+                        ATTACHMENT_KEY, Attachment.class, absent, stored -> stored.equals(absent) ? proposed : stored)
+                .equals(proposed)) {
             configured.store().deleteObject(CLAIM_KEY);
         }
     }

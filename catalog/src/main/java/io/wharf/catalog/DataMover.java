@@ -24,7 +24,8 @@ public final class DataMover {
         LongSummaryStatistics sizes = new LongSummaryStatistics();
         for (DatabaseRecord database : catalog.readTopology().getLiveDatabases()) {
             listKeys(source, database).stream()
-                    .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_OBJECT_COUNT, key -> moveObject(source, target, key)))
+                    .gather(Gatherers.mapConcurrent(
+                            MAX_CONCURRENT_OBJECT_COUNT, key -> moveObject(source, target, key)))
                     .flatMap(Optional::stream)
                     .forEach(sizes::accept);
             // The collector finds the copy of an object that it has deleted only while the database exists.

@@ -41,9 +41,7 @@ public final class FormatUpgrade {
 
     private static NodeRelease readRelease(Catalog catalog, NodeRecord node) {
         return new NodeRelease(
-                node.getNodeId(),
-                catalog.findCurrentHeartbeat(node)
-                        .map(Heartbeat::supportedFormatVersion));
+                node.getNodeId(), catalog.findCurrentHeartbeat(node).map(Heartbeat::supportedFormatVersion));
     }
 
     private static String describeProblem(NodeRelease node) {

@@ -65,11 +65,10 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
         return readKey(key, store -> store.getRanges(key, ranges));
     }
 
-    
-
     @Override
     public boolean getFile(String key, Path targetFile) {
-        return logStore.getFile(key, targetFile) || findBucket(key).map(store -> store.getFile(key, targetFile)).orElse(false);
+        return logStore.getFile(key, targetFile)
+                || findBucket(key).map(store -> store.getFile(key, targetFile)).orElse(false);
     }
 
     /** Includes the bucket only if {@code prefix} is within one of {@link DataKeys#listPrefixes}. */
@@ -77,7 +76,8 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
     public ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
         ObjectPage page = logStore.listObjects(prefix, startAfterKey, maxKeyCount);
         return findBucket(prefix)
-                .map(store -> mergePages(List.of(page, store.listObjects(prefix, startAfterKey, maxKeyCount)), maxKeyCount))
+                .map(store ->
+                        mergePages(List.of(page, store.listObjects(prefix, startAfterKey, maxKeyCount)), maxKeyCount))
                 .orElse(page);
     }
 
@@ -119,8 +119,12 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
     private static ObjectPage mergePages(List<ObjectPage> pages, int maxKeyCount) {
         NavigableMap<String, ObjectSummary> objects = new TreeMap<>();
         pages.forEach(page -> page.objects().forEach(object -> objects.put(object.key(), object)));
-        List<ObjectPage> truncatedPages = pages.stream().filter(ObjectPage::truncated).toList();
-        truncatedPages.forEach(page -> objects.tailMap(page.objects().getLast().key(), false).clear());
-        return new ObjectPage(objects.values().stream().limit(maxKeyCount).toList(), !truncatedPages.isEmpty() || objects.size() > maxKeyCount);
+        List<ObjectPage> truncatedPages =
+                pages.stream().filter(ObjectPage::truncated).toList();
+        truncatedPages.forEach(
+                page -> objects.tailMap(page.objects().getLast().key(), false).clear());
+        return new ObjectPage(
+                objects.values().stream().limit(maxKeyCount).toList(),
+                !truncatedPages.isEmpty() || objects.size() > maxKeyCount);
     }
 }

@@ -90,7 +90,8 @@ class FormatUpgradeTest {
         for (int version : List.of(INITIAL_VERSION, LATEST_VERSION, INITIAL_VERSION)) {
             startNode("etl-0", version);
             Topology topology = catalog.readTopology();
-            assertThat(releases.mayRunEarlierRelease(topology, topology.nodes().get("etl-0"))).isEqualTo(version == INITIAL_VERSION);
+            assertThat(releases.mayRunEarlierRelease(topology, topology.nodes().get("etl-0")))
+                    .isEqualTo(version == INITIAL_VERSION);
         }
     }
 

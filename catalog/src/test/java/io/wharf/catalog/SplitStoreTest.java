@@ -37,7 +37,8 @@ class SplitStoreTest {
         }
 
         @Override
-        public synchronized ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized") // afterRead waits for threads that use this store.
+        public ObjectPage listObjects(String prefix, String startAfterKey, int maxKeyCount) {
             ObjectPage page = super.listObjects(prefix, startAfterKey, maxKeyCount);
             afterRead.run();
             return page;
@@ -86,7 +87,8 @@ class SplitStoreTest {
         AtomicInteger requestCount = new AtomicInteger();
         logStore.afterRead = () -> {
             if (requestCount.incrementAndGet() == precedingRequestCount) {
-                assertThat(DataMover.moveData(createStore(bucket, "a:1")).getCount()).isOne();
+                assertThat(DataMover.moveData(createStore(bucket, "a:1")).getCount())
+                        .isOne();
             }
         };
         bucket.afterRead = logStore.afterRead;
@@ -151,16 +153,24 @@ class SplitStoreTest {
 
     private NodeRecord createCluster(int formatVersion) {
         NodeRecord node = catalog.updateTopology(topology -> topology.withFormatVersion(formatVersion)
-                .registerNode(new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2), 7)).nodes().get("etl-0");
+                        .registerNode(new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2), 7))
+                .nodes()
+                .get("etl-0");
         catalog.updateTopology(topology -> topology.createDatabase("id", "wharf", node));
         return node;
     }
 
     private SplitStore createStore(ObjectStore bucketStore, String... storageAddresses) {
-        return new SplitStore(logStore, new DataBucket(logStore, new DataBucket.Connection(bucketStore, "s3://data/", List.of(storageAddresses), () -> {})));
+        return new SplitStore(
+                logStore,
+                new DataBucket(
+                        logStore,
+                        new DataBucket.Connection(bucketStore, "s3://data/", List.of(storageAddresses), () -> {})));
     }
 
     private static List<String> listKeys(ObjectStore source) {
-        return source.listAllObjects("databases/").stream().map(ObjectStore.ObjectSummary::key).toList();
+        return source.listAllObjects("databases/").stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
     }
 }

@@ -26,7 +26,7 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
 
     private final ObjectStore store;
     private final String storeName;
-private final Duration timeout;
+    private final Duration timeout;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("store-monitor-", 0).daemon().factory());
 
@@ -35,17 +35,16 @@ private final Duration timeout;
 
     private volatile long throttledRequestCount;
 
-public CircuitBreakingStore(ObjectStore store, Duration timeout) {
-this(store, "storage", timeout);
-}
+    public CircuitBreakingStore(ObjectStore store, Duration timeout) {
+        this(store, "storage", timeout);
+    }
 
-public CircuitBreakingStore(ObjectStore store, String storeName, Duration timeout) {
-this.storeName = storeName;
+    public CircuitBreakingStore(ObjectStore store, String storeName, Duration timeout) {
+        this.storeName = storeName;
         this.store = store;
         this.timeout = timeout;
         long tickNanos = timeout.toNanos() / TICKS_PER_TIMEOUT;
-        var _ = scheduler.scheduleWithFixedDelay(
-                this::countTick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+        var _ = scheduler.scheduleWithFixedDelay(this::countTick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
         var _ = scheduler.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::probeIfSilent), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
     }
@@ -136,7 +135,8 @@ this.storeName = storeName;
     private <T> T runRequest(Supplier<T> request) {
         if (!isAvailable()) {
             throw new StoreUnavailableException(
-                    "%s has answered no request of this node for over %d ms".formatted(storeName, timeout.toMillis()), null);
+                    "%s has answered no request of this node for over %d ms".formatted(storeName, timeout.toMillis()),
+                    null);
         }
         T result = request.get();
         silentTickCount.set(0);

@@ -76,11 +76,11 @@ public interface ObjectStore {
     }
 
     /** Returns how often the store has asked this client to lower its request rate. */
-default long getThrottledRequestCount() {
-return 0;
-}
+    default long getThrottledRequestCount() {
+        return 0;
+    }
 
-/** Reads the wall clocks of a few of the store's servers. A store without servers returns none. */
+    /** Reads the wall clocks of a few of the store's servers. A store without servers returns none. */
     default List<ClockReading> readClocks() {
         return List.of();
     }

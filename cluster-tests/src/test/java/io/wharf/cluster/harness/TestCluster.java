@@ -114,11 +114,13 @@ public final class TestCluster implements AutoCloseable {
     /** Starts a cluster with one node in each of {@code groupNames} from the backup that {@code sourceArguments} select. */
     public static TestCluster restoreBackup(Path directory, List<String> sourceArguments, String... groupNames)
             throws IOException {
-return restoreConfigured(directory, sourceArguments, "", groupNames);
-}
+        return restoreConfigured(directory, sourceArguments, "", groupNames);
+    }
 
-/** Like {@link #restoreBackup}, with the {@code extraConfiguration} of {@link #startConfigured}. */
-public static TestCluster restoreConfigured(Path directory, List<String> sourceArguments, String extraConfiguration, String... groupNames) throws IOException {
+    /** Like {@link #restoreBackup}, with the {@code extraConfiguration} of {@link #startConfigured}. */
+    public static TestCluster restoreConfigured(
+            Path directory, List<String> sourceArguments, String extraConfiguration, String... groupNames)
+            throws IOException {
         TestCluster cluster = new TestCluster(directory, Programs::runWharf);
         cluster.runWharf(Stream.concat(
                         Stream.of(

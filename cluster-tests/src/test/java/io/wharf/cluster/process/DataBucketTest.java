@@ -40,7 +40,8 @@ class DataBucketTest {
                 S3ServiceProxy proxy = new S3ServiceProxy(minio.getConfig().endpoint(), 0);
                 S3ObjectStore bucket = S3ObjectStore.createUnprobed(minio.getConfig(), "")) {
             proxy.setPolicy(S3ServiceProxy.createStandardPolicy());
-            String configuration = S3FailoverTest.formatConfiguration(proxy.redirectConfig(minio.getConfig()), directory)
+            String configuration = S3FailoverTest.formatConfiguration(
+                            proxy.redirectConfig(minio.getConfig()), directory)
                     .replace("[storage.s3]", "[storage.data_s3]\nkey_prefix = \"cluster\"");
             String location = directory.resolve("backup").toString();
             long rowCount;
@@ -54,20 +55,33 @@ class DataBucketTest {
                     checkOutage(cluster, proxy, load);
                     load.verifyHistory("ingest-0", "etl-0");
                 }
-                assertThat(cluster.queryLong("ingest-0", "SELECT sum(n) FROM moved")).isEqualTo(EXPECTED_SUM);
+                assertThat(cluster.queryLong("ingest-0", "SELECT sum(n) FROM moved"))
+                        .isEqualTo(EXPECTED_SUM);
                 checkCollection(cluster, bucket);
                 rowCount = cluster.queryLong("etl-0", "SELECT count(*) FROM commits");
                 cluster.runWharf("verify");
                 cluster.runWharf("backup", location);
             }
-            try (TestCluster restored = TestCluster.restoreConfigured(Files.createDirectory(directory.resolve("restored")), List.of(location), configuration, "etl");
-                    StoreConnection connection = new StoreConnection(new ClusterDirectory(restored.getDirectory()).readConfiguration())) {
-                assertThat(restored.queryLong("etl-0", "SELECT sum(n) FROM moved")).isEqualTo(EXPECTED_SUM);
-                assertThat(restored.queryLong("etl-0", "SELECT count(*) FROM commits")).isEqualTo(rowCount);
+            try (TestCluster restored = TestCluster.restoreConfigured(
+                            Files.createDirectory(directory.resolve("restored")),
+                            List.of(location),
+                            configuration,
+                            "etl");
+                    StoreConnection connection =
+                            new StoreConnection(new ClusterDirectory(restored.getDirectory()).readConfiguration())) {
+                assertThat(restored.queryLong("etl-0", "SELECT sum(n) FROM moved"))
+                        .isEqualTo(EXPECTED_SUM);
+                assertThat(restored.queryLong("etl-0", "SELECT count(*) FROM commits"))
+                        .isEqualTo(rowCount);
                 assertThat(listDataKeys(connection.getStore(), "")).isEmpty();
 
-                String prefix = "clusters/" + ClusterIdentity.findIdentity(connection.getStore()).orElseThrow().id();
-                bucket.deleteObjects(listDataKeys(bucket, prefix).stream().filter(key -> key.endsWith(".parquet")).toList());
+                String prefix = "clusters/"
+                        + ClusterIdentity.findIdentity(connection.getStore())
+                                .orElseThrow()
+                                .id();
+                bucket.deleteObjects(listDataKeys(bucket, prefix).stream()
+                        .filter(key -> key.endsWith(".parquet"))
+                        .toList());
                 assertThatThrownBy(() -> restored.runWharf("verify")).hasMessageContaining(".parquet");
             }
         }
@@ -77,7 +91,9 @@ class DataBucketTest {
         load.awaitCommits("etl-0", TIMEOUT);
         proxy.setPolicy(_ -> S3ServiceProxy.Treatment.DISCONNECT);
         assertThatThrownBy(() -> cluster.executeSql("etl-0", CREATE_TABLE.formatted("refused")))
-                .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
         load.awaitCommits("ingest-0", TIMEOUT);
         cluster.killNode("ingest-0");
         load.awaitCommits("etl-0", Duration.ofSeconds(15));
@@ -92,10 +108,14 @@ class DataBucketTest {
         cluster.runPsql("etl-0", "CREATE DATABASE dropped;\n\\connect dropped\n" + CREATE_TABLE.formatted("dropped"));
         assertThat(listDataKeys(bucket, "")).anyMatch(key -> !key.startsWith(keptPrefix));
         cluster.executeSql("etl-0", "DROP DATABASE dropped");
-        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listDataKeys(bucket, "")).allMatch(key -> key.startsWith(keptPrefix)));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listDataKeys(bucket, "")).allMatch(key -> key.startsWith(keptPrefix)));
     }
 
     private static List<String> listDataKeys(ObjectStore store, String prefix) {
-        return store.listAllObjects(prefix).stream().map(ObjectStore.ObjectSummary::key).filter(DataKeys::isDataKey).toList();
+        return store.listAllObjects(prefix).stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(DataKeys::isDataKey)
+                .toList();
     }
 }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,8 +36,8 @@ class KilledReleaseTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"b6e398dd", "9d61dbd5"})
-void restoresTheBackupOfARelease(String release, @TempDir Path directory) throws Exception {
+    @ValueSource(strings = {"b6e398dd", "9d61dbd5"})
+    void restoresTheBackupOfARelease(String release, @TempDir Path directory) throws Exception {
         Path fixtureDirectory = Files.createDirectory(directory.resolve("fixture"));
         ReleasedDataTest.unpackFixture(release + "-killed", fixtureDirectory);
         try (TestCluster cluster = TestCluster.restoreBackup(

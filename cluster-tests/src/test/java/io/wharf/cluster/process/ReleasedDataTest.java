@@ -1,5 +1,4 @@
 package io.wharf.cluster.process;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,8 +57,8 @@ class ReleasedDataTest {
                                     NODE_ID, "SELECT sum(unflushed_rows) FROM wharf_table_storage WHERE live_rows > 50")
                             == 0);
             awaitAccessMigration(cluster);
-finalizeUpgrade(cluster);
-cluster.stopCluster();
+            finalizeUpgrade(cluster);
+            cluster.stopCluster();
             cluster.startCluster();
             checkRows(cluster, readAllRows(cluster, "wharf"));
             checkConstraints(cluster);
@@ -173,7 +173,8 @@ cluster.stopCluster();
 
     static void finalizeUpgrade(TestCluster cluster) {
         List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2", "witness")
-                .map(nodeId -> cluster.getDirectory().resolve(nodeId, "data", "CLUSTER_FORMAT")).toList();
+                .map(nodeId -> cluster.getDirectory().resolve(nodeId, "data", "CLUSTER_FORMAT"))
+                .toList();
         assertThat(formatFiles).noneMatch(Files::exists);
         assertThat(cluster.runWharf("cluster", "finalize-upgrade")).contains("version is now");
         await().untilAsserted(() -> assertThat(formatFiles).allMatch(Files::exists));

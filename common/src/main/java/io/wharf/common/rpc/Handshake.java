@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake extends SimpleChannelInboundHandler<Frame> {
     /** Consecutive releases must share it. A new message depends on the cluster format version instead. */
-private static final int PROTOCOL_VERSION = 2;
+    private static final int PROTOCOL_VERSION = 2;
 
     private static final int CHALLENGE_BYTES = 16;
     private static final int TIMEOUT_SECONDS = 10;
@@ -74,7 +74,11 @@ private static final int PROTOCOL_VERSION = 2;
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
         if (frame.methodId() != PROTOCOL_VERSION) {
-            throw new RpcException(RpcException.Reason.VERSION_MISMATCH, false, "the peer has protocol version %d, but this release has version %d".formatted(frame.methodId(), PROTOCOL_VERSION));
+            throw new RpcException(
+                    RpcException.Reason.VERSION_MISMATCH,
+                    false,
+                    "the peer has protocol version %d, but this release has version %d"
+                            .formatted(frame.methodId(), PROTOCOL_VERSION));
         }
         boolean isServer = bulkEventLoops != null;
         Channel channel = context.channel();

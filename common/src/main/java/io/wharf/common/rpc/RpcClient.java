@@ -356,7 +356,11 @@ public final class RpcClient implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause instanceof RpcException e) { closeSession(e.getReason(), e.getDetail()); } else { closeSession(Reason.CONNECTION_LOST, cause.toString()); }
+            if (cause instanceof RpcException e) {
+                closeSession(e.getReason(), e.getDetail());
+            } else {
+                closeSession(Reason.CONNECTION_LOST, cause.toString());
+            }
         }
     }
 }

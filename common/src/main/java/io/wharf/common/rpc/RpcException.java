@@ -10,8 +10,8 @@ public final class RpcException extends RuntimeException {
         /** The connection could not be opened for another reason, or was closed. */
         CONNECTION_LOST,
         AUTHENTICATION_FAILED,
-/** The peer's release has another protocol version. */
-VERSION_MISMATCH,
+        /** The peer's release has another protocol version. */
+        VERSION_MISMATCH,
         TIMEOUT,
         /** The send queue is full, or the payload exceeds {@link RpcTransport#MAX_PAYLOAD_BYTES}. */
         QUEUE_FULL,
@@ -20,13 +20,13 @@ VERSION_MISMATCH,
     }
 
     private final Reason reason;
-private final String detail;
+    private final String detail;
     private final boolean requestWritten;
 
     public RpcException(Reason reason, boolean requestWritten, String message) {
         super(reason + ": " + message, null, true, false);
         this.reason = reason;
-this.detail = message;
+        this.detail = message;
         this.requestWritten = requestWritten;
     }
 
@@ -35,11 +35,11 @@ this.detail = message;
     }
 
     /** Returns the message without the reason. */
-public String getDetail() {
-return detail;
-}
+    public String getDetail() {
+        return detail;
+    }
 
-/** Returns false only if the server has not received the request and never will. */
+    /** Returns false only if the server has not received the request and never will. */
     public boolean isRequestWritten() {
         return requestWritten;
     }

@@ -1,18 +1,18 @@
 package io.wharf.common.rpc;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBuf;
-import java.net.Socket;
-import java.net.ServerSocket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.wharf.common.rpc.RpcException.Reason;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -156,10 +156,14 @@ class RpcTest {
     void reportsAnotherProtocolVersion() throws Exception {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             RpcClient client = transport.createClient((InetSocketAddress) listener.getLocalSocketAddress());
-            CompletableFuture<RpcException> failure = CompletableFuture.supplyAsync(() -> catchFailure(client, ECHO, TIMEOUT));
+            CompletableFuture<RpcException> failure =
+                    CompletableFuture.supplyAsync(() -> catchFailure(client, ECHO, TIMEOUT));
             try (Socket peer = listener.accept()) {
-                ByteBuf challenge = new Frame(Frame.Kind.CHALLENGE, 1, 0, ByteString.copyFrom(new byte[16])).encodeFrame(ByteBufAllocator.DEFAULT);
-                challenge.readBytes(peer.getOutputStream(), challenge.readableBytes()).release();
+                ByteBuf challenge = new Frame(Frame.Kind.CHALLENGE, 1, 0, ByteString.copyFrom(new byte[16]))
+                        .encodeFrame(ByteBufAllocator.DEFAULT);
+                challenge
+                        .readBytes(peer.getOutputStream(), challenge.readableBytes())
+                        .release();
                 assertThat(failure.get()).hasMessageContainingAll("VERSION_MISMATCH", "protocol version 1");
             }
         }

@@ -18,7 +18,8 @@ final class RecordFingerprint {
         for (Type type : Traverser.forGraph(RecordFingerprint::listMemberTypes).depthFirstPreOrder(root)) {
             hasher.putUnencodedChars(type.getTypeName() + listMemberTypes(type));
             if (type instanceof Class<?> declared) {
-                hasher.putUnencodedChars(Arrays.toString(declared.getRecordComponents()) + Arrays.toString(declared.getEnumConstants()));
+                hasher.putUnencodedChars(
+                        Arrays.toString(declared.getRecordComponents()) + Arrays.toString(declared.getEnumConstants()));
             }
         }
         return hasher.hash().asInt();
@@ -27,7 +28,11 @@ final class RecordFingerprint {
     private static List<Type> listMemberTypes(Type type) {
         return switch (type) {
             case ParameterizedType generic -> List.of(generic.getActualTypeArguments());
-            case Class<?> declared when declared.isRecord() -> Arrays.stream(declared.getRecordComponents()).map(RecordComponent::getGenericType).toList();
+            case Class<?> declared
+            when declared.isRecord() ->
+                Arrays.stream(declared.getRecordComponents())
+                        .map(RecordComponent::getGenericType)
+                        .toList();
             case Class<?> declared when declared.isSealed() -> List.<Type>of(declared.getPermittedSubclasses());
             default -> List.of();
         };

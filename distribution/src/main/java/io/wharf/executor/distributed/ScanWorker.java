@@ -1,10 +1,9 @@
 package io.wharf.executor.distributed;
-import java.util.Objects;
-import io.wharf.common.ClusterFormat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.Cancellation;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
@@ -13,11 +12,13 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.PartResponse;
+import io.wharf.sql.plan.Plan;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.state.TableSubsets;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,9 +29,10 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class ScanWorker {
     /** Must rise when the messages or the meaning of a {@link Plan} change. */
-private static final int MESSAGE_VERSION = 3;
+    private static final int MESSAGE_VERSION = 3;
 
-static final int PROTOCOL_VERSION = Objects.hash(MESSAGE_VERSION, ClusterFormat.LATEST_VERSION, RecordFingerprint.computeFingerprint(Plan.class));
+    static final int PROTOCOL_VERSION = Objects.hash(
+            MESSAGE_VERSION, ClusterFormat.LATEST_VERSION, RecordFingerprint.computeFingerprint(Plan.class));
 
     static final int RUN_PART_METHOD_ID = 100;
     static final int PING_METHOD_ID = 101;

@@ -48,10 +48,11 @@ public final class BackupRestorer {
     }
 
     /**
- * No compute node can open {@code storage} until this returns, and an interrupted call can be repeated.
- * {@code bucketAttacher} adds the data bucket, if any, to the new cluster's store.
- */
-public void restoreBackup(ObjectStore storage, UnaryOperator<ObjectStore> bucketAttacher, UnaryOperator<AccessPolicy> policyUpdate) {
+     * No compute node can open {@code storage} until this returns, and an interrupted call can be repeated.
+     * {@code bucketAttacher} adds the data bucket, if any, to the new cluster's store.
+     */
+    public void restoreBackup(
+            ObjectStore storage, UnaryOperator<ObjectStore> bucketAttacher, UnaryOperator<AccessPolicy> policyUpdate) {
         ClusterIdentity identity = ClusterIdentity.beginRestore(storage);
         Stopwatch sinceClaim = Stopwatch.createStarted();
         ObjectStore store = bucketAttacher.apply(new ClusterStore(storage, identity, Ticker.systemTicker()));

@@ -1,9 +1,7 @@
 package io.wharf.server.cli;
+
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.DataMover;
-import io.wharf.server.node.StoreConnection;
-import java.util.LongSummaryStatistics;
-
 import io.wharf.common.ClusterFormat;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.local.ClusterDirectory;
@@ -11,11 +9,13 @@ import io.wharf.server.local.LocalCluster;
 import io.wharf.server.local.LocalNode;
 import io.wharf.server.local.StatusReport;
 import io.wharf.server.node.ComputeNode;
+import io.wharf.server.node.StoreConnection;
 import io.wharf.server.node.UpgradeFinalizer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -142,18 +142,31 @@ final class ClusterCommand {
                         ClusterFormat.LATEST_VERSION);
     }
 
-    @Command(name = "move-data", description = "Moves any running cluster's data files, indexes and checkpoints to the bucket storage.data_s3.")
+    @Command(
+            name = "move-data",
+            description =
+                    "Moves any running cluster's data files, indexes and checkpoints to the bucket storage.data_s3.")
     void moveData(@ArgGroup(multiplicity = "1") ClusterTarget target) throws IOException {
         try (StoreConnection connection = new StoreConnection(target.readConfiguration())) {
-            LongSummaryStatistics sizes = DataMover.moveData(connection.addBucket(ClusterStore.openExisting(connection.getStore())));
-            getOutput().printf("Moved %,d objects of %,d bytes. New data goes to the bucket.%n", sizes.getCount(), sizes.getSum());
+            LongSummaryStatistics sizes =
+                    DataMover.moveData(connection.addBucket(ClusterStore.openExisting(connection.getStore())));
+            getOutput()
+                    .printf(
+                            "Moved %,d objects of %,d bytes. New data goes to the bucket.%n",
+                            sizes.getCount(), sizes.getSum());
         }
     }
 
-    @Command(name = "claim-bucket", description = "Lets a cluster use its data bucket after all its storage nodes have changed their addresses. On a copy, it destroys the original.")
+    @Command(
+            name = "claim-bucket",
+            description =
+                    "Lets a cluster use its data bucket after all its storage nodes have changed their addresses. On a copy, it destroys the original.")
     void claimBucket(@ArgGroup(multiplicity = "1") ClusterTarget target) throws IOException {
         try (StoreConnection connection = new StoreConnection(target.readConfiguration())) {
-            connection.addBucket(ClusterStore.openExisting(connection.getStore())).bucket().transferClaim();
+            connection
+                    .addBucket(ClusterStore.openExisting(connection.getStore()))
+                    .bucket()
+                    .transferClaim();
             getOutput().println("The data in the bucket belongs to the configured storage nodes.");
         }
     }

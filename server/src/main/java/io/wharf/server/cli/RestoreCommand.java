@@ -1,5 +1,4 @@
 package io.wharf.server.cli;
-import java.util.function.UnaryOperator;
 
 import com.google.common.io.Closer;
 import io.wharf.maintenance.backup.BackupRestorer;
@@ -11,6 +10,7 @@ import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,7 +50,8 @@ final class RestoreCommand implements Callable<Integer> {
             } else {
                 try (StoreConnection connection =
                         new StoreConnection(ConfigurationFile.readConfiguration(configurationFile))) {
-                    restorer.restoreBackup(connection.getStore(), connection::addBucketToNewCluster, UnaryOperator.identity());
+                    restorer.restoreBackup(
+                            connection.getStore(), connection::addBucketToNewCluster, UnaryOperator.identity());
                 }
             }
             System.out.printf(

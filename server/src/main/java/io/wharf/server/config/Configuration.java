@@ -37,17 +37,19 @@ public record Configuration(
             List<String> witnesses,
             long reservedMb,
             long replacementDelaySeconds,
-            @Nullable S3 s3, @Nullable S3 dataS3) {
+            @Nullable S3 s3,
+            @Nullable S3 dataS3) {
         public Storage {
             checkRange("reserved_mb", reservedMb, 256, Integer.MAX_VALUE);
             checkRange("replacement_delay_seconds", replacementDelaySeconds, 0, Integer.MAX_VALUE);
             if (s3 != null && !nodes.isEmpty()) {
-                throw new UsageException("nodes and s3 exclude each other; data_s3 names a bucket beside storage nodes");
+                throw new UsageException(
+                        "nodes and s3 exclude each other; data_s3 names a bucket beside storage nodes");
             }
             if (s3 != null && dataS3 != null) {
-throw new UsageException("s3 and data_s3 exclude each other");
-}
-if (!witnesses.isEmpty()
+                throw new UsageException("s3 and data_s3 exclude each other");
+            }
+            if (!witnesses.isEmpty()
                     && (nodes.isEmpty()
                             || Set.copyOf(witnesses).size() != witnesses.size()
                             || !Collections.disjoint(nodes, witnesses))) {
@@ -202,7 +204,13 @@ if (!witnesses.isEmpty()
     public Configuration withStorage(Path newSecretFile, List<String> storageNodes, List<String> witnesses) {
         return new Configuration(
                 newSecretFile,
-                new Storage(storageNodes, witnesses, storage.reservedMb, storage.replacementDelaySeconds, storage.s3, storage.dataS3),
+                new Storage(
+                        storageNodes,
+                        witnesses,
+                        storage.reservedMb,
+                        storage.replacementDelaySeconds,
+                        storage.s3,
+                        storage.dataS3),
                 compute,
                 clientTls,
                 nodeTls,

@@ -1,9 +1,9 @@
 package io.wharf.server.console;
-import io.wharf.catalog.SplitStore;
 
 import com.google.common.collect.Maps;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.SplitStore;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.server.node.NodeState;
@@ -48,7 +48,8 @@ record ClusterSample(
                             .exceptionally(_ -> null))
                     .toList();
             Map<Integer, CompletableFuture<Optional<StorageNodeStatus>>> storageCalls = new HashMap<>();
-            if (commits.getEnvironment().store() instanceof SplitStore split && split.logStore() instanceof CircuitBreakingStore breaker
+            if (commits.getEnvironment().store() instanceof SplitStore split
+                    && split.logStore() instanceof CircuitBreakingStore breaker
                     && breaker.getDelegate() instanceof ClusterStore cluster
                     && cluster.getStorage() instanceof ReplicatedObjectStore store) {
                 store.listNodes()

@@ -97,7 +97,8 @@ public final class LocalCluster {
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 new NodeLauncher(directory).startNodes(storageNodes, Set.of(NodeState.UP));
                 restorer.restoreBackup(
-                        connection.getStore(), connection::addBucketToNewCluster,
+                        connection.getStore(),
+                        connection::addBucketToNewCluster,
                         policy -> policy.findRole(layout.user())
                                 .map(role -> policy.putRole(new Role(
                                         role.id(),

@@ -1,6 +1,4 @@
 package io.wharf.server.node;
-import io.wharf.catalog.DataBucket;
-import io.wharf.catalog.SplitStore;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -12,9 +10,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.DataBucket;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.catalog.SplitStore;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
@@ -92,9 +92,10 @@ public record ComputeNode(
         RpcTransport transport = clusterStore.getKeyPrefix().isEmpty()
                 ? connection.getTransport()
                 : runtime.addService(StoreConnection.createTransport(configuration, clusterStore.getKeyPrefix()));
-        CircuitBreakingStore logStore = runtime.addService(new CircuitBreakingStore(clusterStore, CommitOptions.DEFAULT.failureTimeout()));
-SplitStore store = StoreConnection.retryUntilAvailable(() -> connection.addBucket(logStore));
-prepareBucket(store.bucket());
+        CircuitBreakingStore logStore =
+                runtime.addService(new CircuitBreakingStore(clusterStore, CommitOptions.DEFAULT.failureTimeout()));
+        SplitStore store = StoreConnection.retryUntilAvailable(() -> connection.addBucket(logStore));
+        prepareBucket(store.bucket());
         CacheDirectory cache = CacheDirectory.openDirectory(directory.resolve("cache"));
         Path cacheDirectory = cache.path();
         TableStorage tableStorage = openTableStorage(store, cache);
@@ -127,7 +128,7 @@ prepareBucket(store.bucket());
             return CommitService.start(address, environment);
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
-commits.setPrefetchListener(executor::warmFiles);
+        commits.setPrefetchListener(executor::warmFiles);
         WriteSplitter writeSplitter = scans.joinGroup(
                 commits,
                 executor.withoutColumnCache(general),
@@ -160,7 +161,8 @@ commits.setPrefetchListener(executor::warmFiles);
                 ProtocolOptions.createDefault(
                         sqlAddress, configuration.compute().maxConnections(), clientTls)));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
-Gauge.builder("wharf.data.bucket.unavailable", () -> connection.isDataBucketAvailable() ? 0 : 1).register(runtime.getMeterRegistry());
+        Gauge.builder("wharf.data.bucket.unavailable", () -> connection.isDataBucketAvailable() ? 0 : 1)
+                .register(runtime.getMeterRegistry());
         runtime.addService(new ActivityRecorder(engine, server, commits));
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);

@@ -1,12 +1,12 @@
 package io.wharf.server.node;
-import io.wharf.catalog.NodeReleases;
-import io.wharf.catalog.Catalog;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.NodeReleases;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.common.rpc.RpcTransport;
@@ -80,8 +80,9 @@ final class GroupScans implements AutoCloseable {
                 tableStorage.getBlockCache(), this::listPeers, blockTransport, settings, PEER_READ_TIMEOUT);
         cache.registerHandler(commits.getServer());
         tableStorage.getBlockCache().setPeers(cache);
-        NodeReleases releases = new NodeReleases(new Catalog(commits.getEnvironment().store()));
-peerSupplier = () -> selectPeers(commits.getTopology(), releases);
+        NodeReleases releases =
+                new NodeReleases(new Catalog(commits.getEnvironment().store()));
+        peerSupplier = () -> selectPeers(commits.getTopology(), releases);
         FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())
                 .register(registry);
         Gauge.builder("wharf.scan.running.parts", worker::getRunningPartCount).register(registry);
@@ -89,16 +90,17 @@ peerSupplier = () -> selectPeers(commits.getTopology(), releases);
     }
 
     private List<ScanPeer> listPeers() {
-return peerSupplier.get();
-}
+        return peerSupplier.get();
+    }
 
-/** A peer of a later release refuses this node's parts itself. */
-private List<ScanPeer> selectPeers(Topology topology, NodeReleases releases) {
+    /** A peer of a later release refuses this node's parts itself. */
+    private List<ScanPeer> selectPeers(Topology topology, NodeReleases releases) {
         List<ScanPeer> peers = new ArrayList<>();
         for (NodeRecord node : topology.nodes().values()) {
             if (node.isUp()
                     && node.getGroupName().equals(address.groupName())
-                    && !node.getNodeId().equals(address.nodeId()) && !releases.mayRunEarlierRelease(topology, node)) {
+                    && !node.getNodeId().equals(address.nodeId())
+                    && !releases.mayRunEarlierRelease(topology, node)) {
                 peers.add(new ScanPeer(
                         node.getNodeId(), node.address().host(), node.address().rpcPort()));
             }

@@ -1,20 +1,16 @@
 package io.wharf.server.node;
-import io.wharf.catalog.ClusterIdentity;
-import io.wharf.catalog.DataBucket;
-import io.wharf.catalog.SplitStore;
-import io.wharf.store.CircuitBreakingStore;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.DataBucket;
+import io.wharf.catalog.SplitStore;
 import io.wharf.common.rpc.RpcTls;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.PrivateFiles;
+import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -23,12 +19,16 @@ import io.wharf.store.s3.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,21 +37,23 @@ public final class StoreConnection implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreConnection.class);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration DATA_BUCKET_TIMEOUT = Duration.ofSeconds(10);
-private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
+    private static final Duration WAIT_REPORT_PERIOD = Duration.ofSeconds(10);
 
     private final RpcTransport transport;
     private final ObjectStore store;
     private final List<Runnable> closers = new CopyOnWriteArrayList<>();
-private final @Nullable S3Config dataBucketConfig;
-private final List<String> storageAddresses;
-private volatile BooleanSupplier dataBucketAvailability = () -> true;
+    private final @Nullable S3Config dataBucketConfig;
+    private final List<String> storageAddresses;
+    private volatile BooleanSupplier dataBucketAvailability = () -> true;
 
     /** Bulk traffic counts against the share of {@code groupName}. */
     public StoreConnection(Configuration configuration, String groupName) throws IOException {
         Configuration.S3 dataS3 = configuration.storage().dataS3();
-dataBucketConfig = dataS3 == null ? null : dataS3.readClientConfig();
-storageAddresses = configuration.storage().nodes().stream().filter(node -> !node.isEmpty()).toList();
-transport = createTransport(configuration);
+        dataBucketConfig = dataS3 == null ? null : dataS3.readClientConfig();
+        storageAddresses = configuration.storage().nodes().stream()
+                .filter(node -> !node.isEmpty())
+                .toList();
+        transport = createTransport(configuration);
         Configuration.S3 s3 = configuration.storage().s3();
         if (s3 == null) {
             ReplicatedObjectStore replicatedStore =
@@ -109,7 +111,11 @@ transport = createTransport(configuration);
 
     /** Returns the objects of {@code clusterStore} and of its data bucket, to which this sends no request. */
     public SplitStore addBucket(ObjectStore clusterStore) {
-        return new SplitStore(clusterStore, new DataBucket(clusterStore, dataBucketConfig == null ? null : connectToBucket(dataBucketConfig, clusterStore)));
+        return new SplitStore(
+                clusterStore,
+                new DataBucket(
+                        clusterStore,
+                        dataBucketConfig == null ? null : connectToBucket(dataBucketConfig, clusterStore)));
     }
 
     /** Like {@link #addBucket}, and attaches the bucket if no compute node has registered yet. */
@@ -124,13 +130,19 @@ transport = createTransport(configuration);
     }
 
     private DataBucket.Connection connectToBucket(S3Config config, ObjectStore clusterStore) {
-        String clusterId = ClusterIdentity.findIdentity(clusterStore).orElseThrow(() -> new UsageException("the storage holds no cluster; start a compute node first")).id();
+        String clusterId = ClusterIdentity.findIdentity(clusterStore)
+                .orElseThrow(() -> new UsageException("the storage holds no cluster; start a compute node first"))
+                .id();
         S3ObjectStore bucket = S3ObjectStore.createUnprobed(config, "clusters/" + clusterId + "/");
         closers.add(bucket::close);
         CircuitBreakingStore breaker = new CircuitBreakingStore(bucket, "the bucket " + config, DATA_BUCKET_TIMEOUT);
         closers.add(breaker::close);
         dataBucketAvailability = breaker::isAvailable;
-        return new DataBucket.Connection(breaker, bucket.getLocation(), storageAddresses, () -> openBucket(config).close());
+        return new DataBucket.Connection(
+                breaker,
+                bucket.getLocation(),
+                storageAddresses,
+                () -> openBucket(config).close());
     }
 
     /** Reads which cluster the storage holds, and returns its catalog. */

@@ -109,7 +109,8 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
                     && e.getReason() == RpcException.Reason.AUTHENTICATION_FAILED) {
                 logMisconfiguration(node, connections, "has another cluster secret");
             } else if (failure instanceof RpcException e && e.getReason() == RpcException.Reason.VERSION_MISMATCH) {
- logMisconfiguration(node, connections, "runs an incompatible release (" + e.getDetail() + ")"); }
+                logMisconfiguration(node, connections, "runs an incompatible release (" + e.getDetail() + ")");
+            }
             return Reply.getDefaultInstance();
         }
         Reply reply = Messages.parseMessage(Reply.parser(), payload);

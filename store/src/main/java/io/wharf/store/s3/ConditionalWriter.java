@@ -1,12 +1,12 @@
 package io.wharf.store.s3;
-import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.Optional;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -45,7 +45,15 @@ final class ConditionalWriter {
 
     String putUnconditionally(String key, ByteString content) {
         Payload payload = Payload.fromBytes(content);
-return repeatIfStalled(content.size(), (timeout, _) -> client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()).overrideConfiguration(timeout), payload.createBody())).eTag();
+        return repeatIfStalled(
+                        content.size(),
+                        (timeout, _) -> client.putObject(
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .contentMD5(payload.computeMd5())
+                                        .overrideConfiguration(timeout),
+                                payload.createBody()))
+                .eTag();
     }
 
     Optional<String> putIfAbsent(String key, ByteString content) {
@@ -63,10 +71,14 @@ return repeatIfStalled(content.size(), (timeout, _) -> client.putObject(request 
         WriteId writeId = WriteId.generateId();
         Payload payload = Payload.fromBytes(content);
         request.bucket(bucket).key(key).metadata(writeId.toMetadata()).contentMD5(payload.computeMd5());
-        return repeatIfStalled(content.size(), (timeout, hasStalled) -> sendConditionalPut(request.overrideConfiguration(timeout).build(), payload, writeId, hasStalled));
+        return repeatIfStalled(
+                content.size(),
+                (timeout, hasStalled) -> sendConditionalPut(
+                        request.overrideConfiguration(timeout).build(), payload, writeId, hasStalled));
     }
 
-    private Optional<String> sendConditionalPut(PutObjectRequest request, Payload payload, WriteId writeId, boolean hasStalled) {
+    private Optional<String> sendConditionalPut(
+            PutObjectRequest request, Payload payload, WriteId writeId, boolean hasStalled) {
         boolean wasRepeated = hasStalled;
         for (int conflictCount = 0; ; conflictCount++) {
             try {
@@ -97,17 +109,24 @@ return repeatIfStalled(content.size(), (timeout, _) -> client.putObject(request 
 
     static Optional<HeadObjectResponse> fetchMetadata(S3Client client, String bucket, String key) {
         try {
-return Optional.of(repeatIfStalled(0, (timeout, _) -> client.headObject(request -> request.bucket(bucket).key(key).overrideConfiguration(timeout))));
+            return Optional.of(repeatIfStalled(
+                    0,
+                    (timeout, _) -> client.headObject(
+                            request -> request.bucket(bucket).key(key).overrideConfiguration(timeout))));
         } catch (NoSuchKeyException e) {
             return Optional.empty();
         }
     }
 
-private static <T> T repeatIfStalled(int sizeBytes, TimedRequest<T> request) {
+    private static <T> T repeatIfStalled(int sizeBytes, TimedRequest<T> request) {
         Duration timeout = FIRST_STALL_TIMEOUT.plusMillis(sizeBytes / EXPECTED_BYTES_PER_MILLISECOND);
         for (int stallCount = 0; ; stallCount++) {
             try {
-                return request.sendRequest(AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeout.multipliedBy(1L << stallCount)).build(), stallCount > 0);
+                return request.sendRequest(
+                        AwsRequestOverrideConfiguration.builder()
+                                .apiCallTimeout(timeout.multipliedBy(1L << stallCount))
+                                .build(),
+                        stallCount > 0);
             } catch (ApiCallTimeoutException e) {
                 if (stallCount + 1 == MAX_STALL_COUNT) {
                     throw e;

@@ -22,7 +22,11 @@ final class FileUploader {
 
     /** Uploads in one request, and returns the object's ETag. */
     static String uploadPayload(S3Client client, String bucket, String key, Payload payload) {
-        return UploadWatchdog.runUpload(payload, body -> client.putObject(request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), body)).eTag();
+        return UploadWatchdog.runUpload(
+                        payload,
+                        body -> client.putObject(
+                                request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), body))
+                .eTag();
     }
 
     /** Returns the object's ETag. */
@@ -34,7 +38,7 @@ final class FileUploader {
             throw new UncheckedIOException(e);
         }
         if (sizeBytes <= MIN_PART_BYTES) {
-return uploadPayload(client, bucket, key, Payload.fromFile(sourceFile, 0, sizeBytes));
+            return uploadPayload(client, bucket, key, Payload.fromFile(sourceFile, 0, sizeBytes));
         }
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
         WriteId writeId = WriteId.generateId();

@@ -1,5 +1,6 @@
 package io.wharf.store.s3;
 
+import io.wharf.store.ObjectStore.Range;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -10,7 +11,6 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import io.wharf.store.ObjectStore.Range;
 
 /** One download, which continues an interrupted response at its next byte. It restarts if the object has been replaced. */
 final class ObjectDownload {

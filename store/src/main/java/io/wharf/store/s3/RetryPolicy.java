@@ -15,10 +15,12 @@ import software.amazon.awssdk.retries.api.BackoffStrategy;
 /** How the SDK repeats throttled and failed requests. No attempt starts later than {@code timeout} after the first. */
 record RetryPolicy(int maxAttemptCount, Duration firstDelay, Duration maxDelay, Duration timeout) {
     /** For the log and the catalog. The delays total about 1 s, which is within the time that an owner may take for a put. */
-    static final RetryPolicy LOG = new RetryPolicy(14, Duration.ofMillis(10), Duration.ofMillis(200), Duration.ofSeconds(5));
+    static final RetryPolicy LOG =
+            new RetryPolicy(14, Duration.ofMillis(10), Duration.ofMillis(200), Duration.ofSeconds(5));
 
     /** For data objects. The delays total about 10 s. */
-    static final RetryPolicy DATA = new RetryPolicy(16, Duration.ofMillis(40), Duration.ofSeconds(2), Duration.ofSeconds(35));
+    static final RetryPolicy DATA =
+            new RetryPolicy(16, Duration.ofMillis(40), Duration.ofSeconds(2), Duration.ofSeconds(35));
 
     private static final ExecutionAttribute<Stopwatch> STOPWATCH = new ExecutionAttribute<>("WharfStopwatch");
 

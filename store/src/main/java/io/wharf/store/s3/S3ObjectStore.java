@@ -1,24 +1,17 @@
 package io.wharf.store.s3;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
-import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import java.io.ByteArrayOutputStream;
-import io.wharf.store.DataKeys;
-import java.util.concurrent.atomic.LongAdder;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.ByteRanges;
+import io.wharf.store.DataKeys;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,13 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
 import software.amazon.awssdk.core.exception.AbortedException;
@@ -43,12 +36,14 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** {@link ObjectStore} on a general purpose S3 bucket. Data objects have their own connections and {@link RetryPolicy}. */
@@ -101,7 +96,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     /** Returns the store of the keys under {@code subPrefix} within the configured prefix. It sends no request. */
     public static S3ObjectStore createUnprobed(S3Config config, String subPrefix) {
-        return new S3ObjectStore(config.withKeyPrefix(KeyPrefixes.getCanonicalPrefix(config) + subPrefix), createClientBuilder(config));
+        return new S3ObjectStore(
+                config.withKeyPrefix(KeyPrefixes.getCanonicalPrefix(config) + subPrefix), createClientBuilder(config));
     }
 
     /**
@@ -141,13 +137,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 .httpClientBuilder(Apache5HttpClient.builder())
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .serviceConfiguration(service -> service.expectContinueThresholdInBytes(EXPECT_CONTINUE_BYTES));
-ClientOverrideConfiguration.Builder overrides = ClientOverrideConfiguration.builder();
+        ClientOverrideConfiguration.Builder overrides = ClientOverrideConfiguration.builder();
         if (config.endpoint() != null) {
             // Compatible servers differ in their support of virtual hosts.
             builder.endpointOverride(config.endpoint()).forcePathStyle(true);
             overrides.addExecutionInterceptor(new RefusalInterceptor());
-// Some require Content-MD5 for a batch of deletes.
-builder.addPlugin(LegacyMd5Plugin.create());
+            // Some require Content-MD5 for a batch of deletes.
+            builder.addPlugin(LegacyMd5Plugin.create());
         }
         builder.overrideConfiguration(overrides.build());
         if (config.accessKeyId() != null) {
@@ -158,13 +154,18 @@ builder.addPlugin(LegacyMd5Plugin.create());
     }
 
     /** Returns the bucket and the prefix, without the endpoint, which may differ between hosts. */
-public String getLocation() {
-return "s3://" + config.bucket() + "/" + config.keyPrefix();
-}
+    public String getLocation() {
+        return "s3://" + config.bucket() + "/" + config.keyPrefix();
+    }
 
-@Override
+    @Override
     public String putObject(String key, ByteString content) {
-        return callStore(key, () -> DataKeys.isDataKey(key) ? FileUploader.uploadPayload(client, config.bucket(), qualifyKey(key), Payload.fromBytes(content)) : writer.putUnconditionally(qualifyKey(key), content));
+        return callStore(
+                key,
+                () -> DataKeys.isDataKey(key)
+                        ? FileUploader.uploadPayload(
+                                client, config.bucket(), qualifyKey(key), Payload.fromBytes(content))
+                        : writer.putUnconditionally(qualifyKey(key), content));
     }
 
     @Override
@@ -206,16 +207,26 @@ return "s3://" + config.bucket() + "/" + config.keyPrefix();
 
     private StoredObject downloadBytes(String key, @Nullable Range range) {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        String etag = ObjectDownload.copyObject(DataKeys.isDataKey(key) ? downloadClient : logReadClient, createGetRequest(key).build(), range, () -> {
-            content.reset();
-            return content;
-        });
+        String etag = ObjectDownload.copyObject(
+                DataKeys.isDataKey(key) ? downloadClient : logReadClient,
+                createGetRequest(key).build(),
+                range,
+                () -> {
+                    content.reset();
+                    return content;
+                });
         return new StoredObject(UnsafeByteOperations.unsafeWrap(content.toByteArray()), etag);
     }
 
     @Override
     public boolean getFile(String key, Path targetFile) {
-        return readKey(key, () -> ObjectDownload.copyObject(downloadClient, createGetRequest(key).build(), null, () -> Files.newOutputStream(targetFile)))
+        return readKey(
+                        key,
+                        () -> ObjectDownload.copyObject(
+                                downloadClient,
+                                createGetRequest(key).build(),
+                                null,
+                                () -> Files.newOutputStream(targetFile)))
                 .isPresent();
     }
 
@@ -257,11 +268,17 @@ return "s3://" + config.bucket() + "/" + config.keyPrefix();
     @Override
     public void deleteObjects(List<String> keys) {
         for (List<String> batch : Lists.partition(keys, MAX_DELETE_BATCH_SIZE)) {
-            List<ObjectIdentifier> objects = batch.stream().map(key -> ObjectIdentifier.builder().key(qualifyKey(key)).build()).toList();
-            DeleteObjectsResponse response = callStore(batch.getFirst(), () -> client.deleteObjects(
-                    request -> request.bucket(config.bucket()).delete(delete -> delete.objects(objects).quiet(true))));
+            List<ObjectIdentifier> objects = batch.stream()
+                    .map(key -> ObjectIdentifier.builder().key(qualifyKey(key)).build())
+                    .toList();
+            DeleteObjectsResponse response = callStore(
+                    batch.getFirst(),
+                    () -> client.deleteObjects(request -> request.bucket(config.bucket())
+                            .delete(delete -> delete.objects(objects).quiet(true))));
             // S3 reports the failures of single keys in a successful response, which the SDK does not retry.
-            ObjectStore.super.deleteObjects(response.errors().stream().map(error -> error.key().substring(config.keyPrefix().length())).toList());
+            ObjectStore.super.deleteObjects(response.errors().stream()
+                    .map(error -> error.key().substring(config.keyPrefix().length()))
+                    .toList());
         }
     }
 
@@ -276,7 +293,8 @@ return "s3://" + config.bucket() + "/" + config.keyPrefix();
         Stopwatch stopwatch = Stopwatch.createStarted();
         SdkHttpResponse response = callStore(CLOCK_KEY, () -> {
             try {
-                return logReadClient.getObjectAsBytes(createGetRequest(CLOCK_KEY).build())
+                return logReadClient
+                        .getObjectAsBytes(createGetRequest(CLOCK_KEY).build())
                         .response()
                         .sdkHttpResponse();
             } catch (NoSuchKeyException e) {
@@ -296,8 +314,8 @@ return "s3://" + config.bucket() + "/" + config.keyPrefix();
     public void close() {
         client.close();
         downloadClient.close();
-logWriteClient.close();
-logReadClient.close();
+        logWriteClient.close();
+        logReadClient.close();
     }
 
     private GetObjectRequest.Builder createGetRequest(String key) {

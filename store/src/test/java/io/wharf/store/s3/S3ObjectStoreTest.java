@@ -1,30 +1,30 @@
 package io.wharf.store.s3;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import io.wharf.store.s3.S3ServiceProxy.Treatment;
-import io.wharf.store.CircuitBreakingStore;
-import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStoreContract;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.s3.FaultyProxy.Action;
 import io.wharf.store.s3.FaultyProxy.Fault;
+import io.wharf.store.s3.S3ServiceProxy.Treatment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -346,13 +346,14 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         }
     }
 
-@Test
+    @Test
     void resumesDownloadWhoseResponsesAreAllTruncated(@TempDir Path directory) throws IOException {
         ByteString content = createRandomContent(300_000);
         store.putObject("resumed", content);
         try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 100, 50_000, Action.DISCONNECT));
                 S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
-            assertThat(proxiedStore.getFile("resumed", directory.resolve("target"))).isTrue();
+            assertThat(proxiedStore.getFile("resumed", directory.resolve("target")))
+                    .isTrue();
             assertThat(directory.resolve("target")).hasBinaryContent(content.toByteArray());
             assertThat(proxy.getMatchCount()).isEqualTo(7);
         }
@@ -362,7 +363,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     void restartsDownloadOfReplacedObject() throws IOException {
         store.putObject("replaced", createRandomContent(300_000));
         ByteString newContent = ByteString.copyFrom(new byte[200_000]);
-        try (FaultyProxy truncating = new FaultyProxy(config.endpoint(), new Fault("GET ", 1, 50_000, Action.DISCONNECT));
+        try (FaultyProxy truncating =
+                        new FaultyProxy(config.endpoint(), new Fault("GET ", 1, 50_000, Action.DISCONNECT));
                 S3ServiceProxy proxy = new S3ServiceProxy(truncating.getEndpoint(), 0);
                 S3ObjectStore proxiedStore = createServiceStore(proxy)) {
             proxy.setPolicy(request -> {
@@ -371,7 +373,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 }
                 return Treatment.FORWARD;
             });
-            assertThat(proxiedStore.getObject("replaced").map(ObjectStore.StoredObject::content)).contains(newContent);
+            assertThat(proxiedStore.getObject("replaced").map(ObjectStore.StoredObject::content))
+                    .contains(newContent);
         }
     }
 
@@ -398,7 +401,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 return arrivalNanos.size() == 1 ? Treatment.STALL : Treatment.FORWARD;
             });
             assertThat(proxiedStore.putObjectIfAbsent("stalled-put", CONTENT)).isPresent();
-            assertThat(Duration.ofNanos(arrivalNanos.get(1) - arrivalNanos.get(0))).isLessThan(Duration.ofSeconds(2));
+            assertThat(Duration.ofNanos(arrivalNanos.get(1) - arrivalNanos.get(0)))
+                    .isLessThan(Duration.ofSeconds(2));
         }
     }
 
@@ -406,13 +410,15 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     void recognisesOwnWriteAfterStalledResponse() throws IOException {
         try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("PUT ", 1, 0, Action.STALL));
                 S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
-            assertThat(proxiedStore.putObjectIfAbsent("stalled-response", CONTENT)).contains(store.getObject("stalled-response").orElseThrow().etag());
+            assertThat(proxiedStore.putObjectIfAbsent("stalled-response", CONTENT))
+                    .contains(store.getObject("stalled-response").orElseThrow().etag());
         }
     }
 
     @Test
     void deletesInBatches() throws IOException {
-        List<String> keys = IntStream.range(0, 1001).mapToObj(index -> "batch/" + index).toList();
+        List<String> keys =
+                IntStream.range(0, 1001).mapToObj(index -> "batch/" + index).toList();
         List.of(keys.getFirst(), keys.getLast(), "batch/kept").forEach(key -> store.putObject(key, CONTENT));
         AtomicInteger requestCount = new AtomicInteger();
         try (S3ServiceProxy proxy = new S3ServiceProxy(config.endpoint(), 0);
@@ -424,7 +430,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             proxiedStore.deleteObjects(keys);
         }
         assertThat(requestCount).hasValue(2);
-        assertThat(store.listAllObjects("batch/")).map(ObjectStore.ObjectSummary::key).containsExactly("batch/kept");
+        assertThat(store.listAllObjects("batch/"))
+                .map(ObjectStore.ObjectSummary::key)
+                .containsExactly("batch/kept");
     }
 
     @Test

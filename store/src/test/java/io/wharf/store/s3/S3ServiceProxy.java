@@ -55,7 +55,8 @@ public final class S3ServiceProxy implements AutoCloseable {
     public static Function<String, Treatment> createStandardPolicy() {
         Random random = new Random(1);
         return _ -> {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(100) == 0 ? random.nextInt(200, 1000) : random.nextInt(30, 60)));
+            Uninterruptibles.sleepUninterruptibly(
+                    Duration.ofMillis(random.nextInt(100) == 0 ? random.nextInt(200, 1000) : random.nextInt(30, 60)));
             return random.nextInt(50) == 0 ? Treatment.THROTTLE : Treatment.FORWARD;
         };
     }
@@ -66,8 +67,15 @@ public final class S3ServiceProxy implements AutoCloseable {
     }
 
     public S3Config redirectConfig(S3Config config) {
-        URI endpoint = URI.create("http://" + listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
-        return new S3Config(config.bucket(), config.keyPrefix(), config.region(), endpoint, config.accessKeyId(), config.secretAccessKey());
+        URI endpoint =
+                URI.create("http://" + listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
+        return new S3Config(
+                config.bucket(),
+                config.keyPrefix(),
+                config.region(),
+                endpoint,
+                config.accessKeyId(),
+                config.secretAccessKey());
     }
 
     @Override
@@ -78,7 +86,8 @@ public final class S3ServiceProxy implements AutoCloseable {
 
     /** Returns the treatment of the connection's last request. */
     private Treatment forwardRequests(Socket client, URI serverEndpoint) throws IOException {
-        try (client; Socket server = new Socket(serverEndpoint.getHost(), serverEndpoint.getPort())) {
+        try (client;
+                Socket server = new Socket(serverEndpoint.getHost(), serverEndpoint.getPort())) {
             client.setTcpNoDelay(true);
             server.setTcpNoDelay(true);
             startTask(() -> {
@@ -91,7 +100,10 @@ public final class S3ServiceProxy implements AutoCloseable {
                 String text = new String(buffer, 0, Math.min(length, 2048), StandardCharsets.ISO_8859_1);
                 Treatment treatment = REQUEST_LINE.matcher(text).lookingAt() ? policy.apply(text) : Treatment.FORWARD;
                 if (treatment == Treatment.THROTTLE) {
-                    client.getOutputStream().write("HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s".formatted(SLOW_DOWN.length(), SLOW_DOWN).getBytes(StandardCharsets.ISO_8859_1));
+                    client.getOutputStream()
+                            .write("HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+                                    .formatted(SLOW_DOWN.length(), SLOW_DOWN)
+                                    .getBytes(StandardCharsets.ISO_8859_1));
                 }
                 if (treatment == Treatment.THROTTLE || treatment == Treatment.STALL) {
                     client.getInputStream().transferTo(OutputStream.nullOutputStream());
