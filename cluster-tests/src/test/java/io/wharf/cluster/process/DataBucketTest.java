@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The log on storage nodes, and the data on a real S3 server with the latency and throttling of a remote one. */
 @EnabledIfEnvironmentVariable(named = "WHARF_MINIO_BIN", matches = ".+")
 class DataBucketTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final String RETENTION = "[compute]\nretention_seconds = 5\n";
     private static final String CREATE_TABLE = "CREATE TABLE %s AS SELECT n FROM generate_series(1, 100000) AS n";
     private static final long EXPECTED_SUM = 5_000_050_000L;
