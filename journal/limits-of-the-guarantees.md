@@ -1,6 +1,6 @@
 # Where the guarantees are weaker than the design's goals
 
-A model compared the manual with the goals of the design, and found 15 differences. Each is either unavoidable or a [known issue](../README.md#known-issues).
+A model compared the manual with the goals of the design, and found 15 differences. Each is either unavoidable or a [known issue](../docs/known-issues.md).
 
 | Goal | Difference | Verdict |
 |---|---|---|
