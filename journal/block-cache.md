@@ -4,7 +4,7 @@
 
 DuckDB got paths of whole files. An aggregate of two columns therefore downloaded the table, and a table larger than the cache needed pins,
 a download window and a second DuckDB instance. Lookups had another cache in the heap. DuckDB's reads were verified only afterwards, and its spill
-files [not at all](bug-silent-cache-damage.md).
+files [not at all](bugs/memory-and-overload/silent-cache-damage.md).
 
 ## How DuckDB reads
 

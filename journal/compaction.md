@@ -53,4 +53,4 @@ The responsible node is chosen for each database by rendezvous hashing within th
 
 - An inspection walks all of a table's segments, so its cost grows with the file count.
 - A small file between two large ones is never merged. The file count stays within about twice the number of large files.
-- A bulk write's files that reached the writer's byte limit with few rows can be [rewritten once](bug-compaction-repeats-after-restart.md).
+- A bulk write's files that reached the writer's byte limit with few rows can be [rewritten once](bugs/ownership/compaction-repeats-after-restart.md).

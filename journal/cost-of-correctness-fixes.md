@@ -20,7 +20,7 @@ virtual cores waited for it during a run. Each cell lists three runs in order.
 | Closed loop, 1,000 queries/s | 44, 56, 22 | 51, 21, 21 | 26, 51, 23 | 28, 42, 22 |
 | Closed loop, ingest p99, ms | 28, 26, 138 | 25, 216, 175 | 136, 37, 46 | 130, 45, 200 |
 
-In the quiet runs, the median ingest commit takes about 1 ms longer. The likely cause is the [confirmation before each `COPY`](bug-unconfirmed-snapshot-skips-row.md).
+In the quiet runs, the median ingest commit takes about 1 ms longer. The likely cause is the [confirmation before each `COPY`](bugs/transactions/unconfirmed-snapshot-skips-row.md).
 The noise hides any other difference below about a factor of two, and both builds missed 200 ms in some bursts or closed loops.
 
 A later series had a busy host throughout, and 6 s after the MERGE. In its last pair, whose CPU wait is equal, the median commit takes 2.5 ms longer.
@@ -49,7 +49,7 @@ With all fixes and a quiet host, the median commit takes 2 ms longer, and the cl
 
 ## The realistic profile
 
-After the [verification of cached files](bug-silent-cache-damage.md) and the storage mirror: `bench mixed --rows 5000000`, with 20 s of warm-up, 24 cores for the cluster and 8 for the client.
+After the [verification of cached files](bugs/memory-and-overload/silent-cache-damage.md) and the storage mirror: `bench mixed --rows 5000000`, with 20 s of warm-up, 24 cores for the cluster and 8 for the client.
 
 | | b6e398dd | 33c49d14 |
 |---|---|---|
@@ -94,4 +94,4 @@ Commit 9e321577 took 2.96, 3.58 and 3.71 s for the 22 queries, with a CPU wait o
 
 With DuckDB 2.0.1, 14481438 took 3.00, 3.56 and 3.26 s, alternating with 3.09, 3.17 and 2.86 s of b6e398dd. The 13 other queries took 3.97, 4.07 and 4.36 s, against 4.14, 4.50 and 4.12 s.
 
-Disabling the [join filters](bug-distinct-on-join-filter.md) costs nothing visible at this size. Larger tables, and selective joins on their sort order, were not measured.
+Disabling the [join filters](bugs/queries/distinct-on-join-filter.md) costs nothing visible at this size. Larger tables, and selective joins on their sort order, were not measured.

@@ -50,7 +50,7 @@ Row counts in `EXPLAIN`, and response times, depend on hidden rows.
 ## One placement pass
 
 Eight classes had come to patch this problem, with two lists of function names for "can fail", and two reruns after an error: one
-with [late projections](bug-projection-fails-before-join.md), one with [guarded range keys](bug-guarded-subqueries.md#keys-of-range-joins).
+with [late projections](bugs/queries/projection-fails-before-join.md), one with [guarded range keys](bugs/queries/guarded-subqueries.md#keys-of-range-joins).
 A rerun cannot follow the first batch, and it covered no overflow. Of 300 generated queries on views with failing rows
 (`computed_columns.grammar` and two further forms), run on both executors, 221 of the 600 outcomes differed from PostgreSQL's. After the change,
 13 did: one error that PostgreSQL does not raise, and 12 answers where PostgreSQL's plan fails on a removed row.

@@ -7,10 +7,10 @@ A model compared the manual with the goals of the design, and found 15 differenc
 | No group slows another | Groups that share cores do | Known issue |
 | A p99 of 200 ms | Missed with cold caches and on S3 Standard | Known issue |
 | The same | Missed at 200 GB | Known issue |
-| A backlog delays only its group | All groups get 53000 when nothing can be flushed or checkpointed | [One group can no longer cause that](bug-one-group-floods-all.md). Without any flush, a finite heap must refuse everyone |
+| A backlog delays only its group | All groups get 53000 when nothing can be flushed or checkpointed | [One group can no longer cause that](bugs/memory-and-overload/one-group-floods-all.md). Without any flush, a finite heap must refuse everyone |
 | An overload is refused | Only after 2 to 5 s | Known issue. A shorter delay would also refuse bursts that succeed |
 | A commit is in every later snapshot | Other sessions' snapshots can be 3 s old | The goals allow 5 s for other groups. `read_consistency = strong` removes the delay at the cost of a round trip, which no design can avoid while reads outlive the owner |
-| A storage majority serves | Not after some exclusions | [Serving could lose a write](bug-storage-majority-does-not-serve.md). Known issue |
+| A storage majority serves | Not after some exclusions | [Serving could lose a write](bugs/storage/storage-majority-does-not-serve.md). Known issue |
 | A dead machine loses nothing | Only one bad disk at a time | A write that two of three disks acknowledge cannot survive the loss of both, and waiting for all three would not survive a dead machine |
 | Of two conflicting writes, one aborts | Both can commit | The loser is aborted and run again, with the outcome of a serial run |
 | A commit is visible within 5 s | A read can be refused instead | A node without storage cannot know that its snapshot is recent |

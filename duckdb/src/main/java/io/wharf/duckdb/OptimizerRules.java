@@ -8,7 +8,7 @@ import java.util.StringJoiner;
 
 /**
  * The allow-list of DuckDB's optimizer rules. Several other rules give wrong answers, and a rule that a new version adds
- * stays disabled. {@code journal/duckdb-allow-lists.md} and {@code journal/bug-distinct-on-join-filter.md} have the faults and the cost.
+ * stays disabled. {@code journal/duckdb-allow-lists.md} and {@code journal/bugs/queries/distinct-on-join-filter.md} have the faults and the cost.
  */
 final class OptimizerRules {
     static final Set<String> ENABLED_RULES = Set.of(

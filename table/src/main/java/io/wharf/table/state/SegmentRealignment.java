@@ -21,7 +21,7 @@ import java.util.Set;
 
 /**
  * Opens the logs and checkpoints of builds that divided the same rows into other segments. Row ids are the same in every
- * build, but the size at which a tail chunk is sealed is not. See journal/bug-replay-depends-on-size-estimate.md.
+ * build, but the size at which a tail chunk is sealed is not. See journal/bugs/upgrades/replay-depends-on-size-estimate.md.
  */
 final class SegmentRealignment {
     /** The most consecutive ids without a live row that a chunk of {@link #copyLiveRows} spans. */

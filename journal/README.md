@@ -1,0 +1,124 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, and what failed. An entry describes the code of
+its time. The [manual](../README.md#documentation) describes today's.
+
+## Object store
+
+- [The protocol of the replicated object store](store-protocol.md)
+- [Adding and removing storage nodes online](store-growth.md)
+- [Zones, and replacing a silent storage node](storage-placement.md)
+- [What a commit costs the storage nodes](commit-path.md)
+- [The main job on S3](s3-latency.md)
+- [Wrong clocks and copied stores](clocks-and-copies.md)
+- [Data in a bucket, the log on storage nodes](data-bucket.md)
+
+## Ownership and commits
+
+- [Ownership and the commit path](ownership.md)
+- [Latency and capacity of ingest](commit-latency.md)
+- [Unflushed rows on nodes that do not read them](lazy-tails.md)
+- [Many nodes, databases and files](metadata-scale.md)
+- [Where the guarantees are weaker than the design's goals](limits-of-the-guarantees.md)
+- [A cluster format version](cluster-format-version.md)
+
+## Tables and indexes
+
+- [Row identity, deletes and commit validation](row-identity.md)
+- [Primary-key index](key-index.md)
+- [Stored indexes](stored-indexes.md)
+- [Updated rows, flushes and the bytes of a row](updated-rows.md)
+- [Flush and compaction](compaction.md)
+- [Garbage collection](garbage-collection.md)
+- [History: past versions, restore and clone](history.md)
+- [Backup](backup.md)
+- [DDL that discards data, and changes of column types](destructive-ddl.md)
+
+## Writes and transactions
+
+- [The CPU of an ingested row](ingest-cost.md)
+- [One plan for what applications send](shared-plans.md)
+- [Point writes in every form](point-writes.md)
+- [Bulk writes: COPY and MERGE](bulk-writes.md)
+- [The key join and the paged Parquet layout](key-join.md)
+- [Distributed writes](distributed-writes.md)
+- [Upserts with repeated keys](upsert-order.md)
+- [Write conflicts without locks](write-conflicts.md)
+- [Catching up whole transactions](transaction-catch-up.md)
+- [Explicit locks](explicit-locks.md)
+
+## Caches and memory
+
+- [The block cache, and DuckDB's file access](block-cache.md)
+- [The column cache](column-cache.md)
+- [Range reads and warming](range-reads.md)
+- [Cold start](cold-start.md)
+- [Write-back of cache files](write-back.md)
+- [Heap growth](heap-growth.md)
+- [One memory pool](memory-pool.md)
+- [The heap of a plan](plan-sizes.md)
+
+## Local executor
+
+- [The local executor](local-executor.md)
+- [Vectorizing the local executor](vectorization.md)
+- [The cost of a dashboard query](dashboard-queries.md)
+- [Driving joins from their selective side](selective-joins.md)
+- [Queries that the fast paths had not seen](unseen-queries.md)
+- [Windows whose cost does not grow with their rows](window-summaries.md)
+- [The cost of keeping summaries current](summary-update-costs.md)
+- [One planner and one Parquet writer](physical-planner.md)
+
+## General executor
+
+- [The general executor](executor.md)
+- [Moving data between Java and DuckDB](duckdb-bridge.md)
+- [What may reach DuckDB](duckdb-allow-lists.md)
+- [DuckDB's fixes after version 2.0.0](duckdb-later-fixes.md)
+- [Query workers](query-workers.md)
+- [Distributed scans](distributed-scans.md)
+
+## SQL
+
+- [The SQL front end](sql-front-end.md)
+- [Evaluation order and security barriers](evaluation-order.md)
+- [Numerics](numerics.md)
+- [Floating-point aggregates and functions](floating-point.md)
+- [Time zone rules and formatting patterns](time-zones.md)
+- [Captures of regular expressions](regex-captures.md)
+- [Catalog types and dependencies](system-catalog.md)
+- [Where owners and grants live](access-lists.md)
+- [Sequences and dumps](sequences-and-dumps.md)
+
+## Sessions and tools
+
+- [Connection model](connection-model.md)
+- [Admission by queue delay](admission.md)
+- [Isolation under floods](isolation.md)
+- [The web console](console.md)
+- [Loading files exactly](exact-loading.md)
+
+## Tests and benchmarks
+
+- [The baseline](baseline.md)
+- [Checking every answer of the mixed benchmark](benchmark-checker.md)
+- [Benchmark answers that the checker could not confirm](unconfirmed-benchmark-answers.md)
+- [What the correctness fixes cost](cost-of-correctness-fixes.md)
+- [Fault testing from the outside](fault-testing.md)
+- [Public test suites](public-suites.md)
+- [Running the tests in parallel](test-parallelism.md)
+
+## Bugs
+
+Each entry has the trigger, the cause, and the fix or the attempts.
+
+- [Access control](bugs/access-control)
+- [Backup and history](bugs/backup-and-history)
+- [Memory and overload](bugs/memory-and-overload)
+- [Ownership](bugs/ownership)
+- [Queries](bugs/queries)
+- [Sessions](bugs/sessions)
+- [Storage](bugs/storage)
+- [Tools](bugs/tools)
+- [Transactions](bugs/transactions)
+- [Upgrades](bugs/upgrades)
