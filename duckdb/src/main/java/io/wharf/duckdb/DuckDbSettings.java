@@ -52,6 +52,7 @@ public record DuckDbSettings(
                 SET GLOBAL enable_external_file_cache = false;
                 SET GLOBAL checkpoint_threshold = '1TB';
                 SET GLOBAL temp_directory = %s;
+                SET GLOBAL max_temp_directory_size = '1024TiB'; -- SpillSpace enforces the limit.
                 SET GLOBAL allow_community_extensions = false;
                 SET GLOBAL allow_persistent_secrets = false;
                 SET GLOBAL allowed_directories = [%s];

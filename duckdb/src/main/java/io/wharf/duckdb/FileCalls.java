@@ -2,6 +2,7 @@ package io.wharf.duckdb;
 
 import static io.wharf.duckdb.NativeLibrary.MEMORY;
 
+import java.io.File;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -21,6 +22,7 @@ final class FileCalls {
     private static final int O_CREAT = 0x40;
     private static final int O_CLOEXEC = 0x80000;
     private static final int O_PATH = 0x200000;
+    private static final int ENOSPC = 28;
     private static final int ST_SIZE_OFFSET = 48;
 
     /** DuckDB divides a larger read at this size. A write is divided alike, so that the checksums cover the same ranges. */
@@ -42,6 +44,7 @@ final class FileCalls {
     private static final Map<Integer, VirtualFile> VIRTUAL_FILES_BY_DESCRIPTOR = new ConcurrentHashMap<>();
     private static final Map<Integer, SpillFile> SPILL_FILES_BY_DESCRIPTOR = new ConcurrentHashMap<>();
     private static final Map<String, SpillFile> SPILL_FILES_BY_PATH = new ConcurrentHashMap<>();
+    private static final SpillSpace SPILL_SPACE = new SpillSpace(path -> new File(path).getUsableSpace());
 
     static {
         replaceFunction("open", (path, flags, mode, _, _) -> openFile(path, flags, mode));
@@ -88,7 +91,9 @@ final class FileCalls {
     }
 
     private static long removeFile(long pathAddress) {
-        SPILL_FILES_BY_PATH.remove(NativeLibrary.readString(pathAddress));
+        String path = NativeLibrary.readString(pathAddress);
+        SPILL_FILES_BY_PATH.remove(path);
+        SPILL_SPACE.removeFile(path);
         return callFunction(REMOVE, pathAddress, 0, 0, 0);
     }
 
@@ -128,6 +133,10 @@ final class FileCalls {
     private static long writeFile(int descriptor, long bufferAddress, long length, long offset) {
         SpillFile spillFile = SPILL_FILES_BY_DESCRIPTOR.get(descriptor);
         if (spillFile != null) {
+            if (!SPILL_SPACE.tryExtendFile(spillFile.getPath(), offset + length)) {
+                setErrorNumber(ENOSPC);
+                return -1;
+            }
             spillFile.recordBlock(offset, wrapBuffer(bufferAddress, length));
         }
         return transferFully(PWRITE, descriptor, bufferAddress, length, offset);
@@ -170,8 +179,16 @@ final class FileCalls {
                 result = (long) function.invokeExact(state, first, second, third, fourth);
                 errorNumber = state.get(ValueLayout.JAVA_INT, 0);
             }
-            MEMORY.set(ValueLayout.JAVA_INT, (long) ERRNO_LOCATION.invokeExact(), errorNumber);
+            setErrorNumber(errorNumber);
             return result;
+        } catch (Throwable failure) {
+            throw NativeLibrary.convertFailure(failure);
+        }
+    }
+
+    private static void setErrorNumber(int errorNumber) {
+        try {
+            MEMORY.set(ValueLayout.JAVA_INT, (long) ERRNO_LOCATION.invokeExact(), errorNumber);
         } catch (Throwable failure) {
             throw NativeLibrary.convertFailure(failure);
         }
