@@ -26,7 +26,7 @@ budget, and read a `String`: together 20% of the node's CPU under literal INSERT
 Extracting every literal would change types, `ORDER BY 1`, the matching of `GROUP BY` expressions and function indexes. So only a literal that is applied directly
 to a column is extracted, which is the statement that a driver with bound parameters sends. Two differences remained. PostgreSQL fails `SET code = 'too long'` even
 if no row matches, so the casts of the parameters are checked when the statement is prepared. And a literal is parsed again after its column's type changes,
-so a prepared statement returns to its own plan after any DDL.
+so a prepared statement returns to its own plan after DDL that changes the shared one. Doing so after any DDL made a catch-up take unrelated DDL for a conflict.
 
 ## Other misses
 

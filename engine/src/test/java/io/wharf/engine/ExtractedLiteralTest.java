@@ -102,6 +102,19 @@ class ExtractedLiteralTest extends EngineTestBase {
     }
 
     @Test
+    void queryWithSharedPlanCatchesUpAfterUnrelatedDdl() {
+        local.execute("CREATE TABLE rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1), (2)");
+        local.execute("SELECT id FROM rates WHERE id = 1");
+        local.execute("BEGIN");
+        assertThat(local.query("SELECT id FROM rates WHERE id = 2")).containsExactly("2");
+        local.execute("UPDATE accounts SET balance = balance * 2");
+        remote.execute("UPDATE accounts SET balance = 101 WHERE id = 1");
+        remote.execute("CREATE TABLE unrelated (id int)");
+        local.execute("COMMIT");
+        assertThat(local.query("SELECT balance FROM accounts ORDER BY id")).containsExactly("202", "400");
+    }
+
+    @Test
     void recurringTextKeepsItsConstantsUntilOtherLiteralsOccur() {
         assertThat(List.of(1, 1, 1, 2, 2, 1))
                 .map(id -> hasSharedPlan(local.prepare("SELECT balance FROM accounts WHERE id = " + id)))

@@ -33,11 +33,23 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     private record ListedWrite(
             String displayText, TypedRows rows, @Nullable ListedValues literalValues) {}
 
+    /** A statement in which {@code literals} are parameters. */
+    private record LiteralForm(SharedStatement statement, ExtractedLiterals literals) {
+        /** Returns null for a plan on system relations or past versions, where the binder resolves some literals itself. */
+        @Nullable
+        BoundPlan findPlan(BindEnvironment environment, SchemaHistory history, @Nullable BoundPlan stalePlan) {
+            BoundPlan plan = statement.getPlan(environment, literals.types(), history, stalePlan);
+            BoundStatement bound = plan.getBoundStatement();
+            return bound.cacheable() && bound.inputRelationNames().isEmpty() ? plan : null;
+        }
+    }
+
     private final SharedStatement statement;
     private final List<SqlType> parameterTypes;
-    /** The literals that the first plan has as parameters. A later plan is bound from the statement's own text, and ignores them. */
+    /** The literals that a plan of {@link #literalForm} has as parameters. A plan of the statement's own text ignores them. */
     private final List<@Nullable Object> extractedValues;
 
+    private @Nullable LiteralForm literalForm;
     private @Nullable ListedWrite listedWrite;
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
@@ -91,11 +103,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
                 SharedStatement form =
                         literals == null ? null : cache.findRecurringForm(databaseId, statement, literals);
                 if (literals != null && form != null) {
-                    handle = tryBindLiterals(
-                            statement,
-                            form.getPlan(environment, literals.types(), history, null),
-                            literals,
-                            environment);
+                    handle = tryBindLiterals(statement, new LiteralForm(form, literals), environment, history);
                 }
             }
         } catch (WharfException e) {
@@ -136,20 +144,22 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
                 .isPresent();
     }
 
-    /** Returns null for a plan on system relations or past versions, where the binder resolves some literals itself. */
     private static @Nullable StatementHandle tryBindLiterals(
-            SharedStatement statement, BoundPlan plan, ExtractedLiterals literals, BindEnvironment environment) {
-        BoundStatement bound = plan.getBoundStatement();
-        if (!bound.cacheable() || !bound.inputRelationNames().isEmpty()) {
+            SharedStatement statement, LiteralForm form, BindEnvironment environment, SchemaHistory history) {
+        BoundPlan plan = form.findPlan(environment, history, null);
+        if (plan == null) {
             return null;
         }
+        BoundStatement bound = plan.getBoundStatement();
         List<@Nullable Object> values = new ArrayList<>();
-        for (String text : literals.texts()) {
+        for (String text : form.literals().texts()) {
             values.add(TextFormat.parseValue(
                     text, bound.parameterTypes().get(values.size()), environment.literalTimeZone()));
         }
         plan.getQueries().checkParameterCasts(values, environment.timeZone());
-        return new StatementHandle(statement, environment, plan, values);
+        StatementHandle handle = new StatementHandle(statement, environment, plan, values);
+        handle.literalForm = form;
+        return handle;
     }
 
     /** Returns the parameters of the plan, given those of the client. */
@@ -260,7 +270,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
         BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
         if (!plan.isValidFor(environment)) {
-            BoundPlan newPlan = statement.getPlan(environment, parameterTypes, history, plan);
+            BoundPlan newPlan = rebindPlan(environment, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());
             if (planListener != null) {
                 planListener.accept(newPlan);
@@ -268,6 +278,22 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
             plan = newPlan;
         }
         return plan;
+    }
+
+    /** Keeps the shared form while its command is unchanged, because a catch-up compares the commands to detect conflicting DDL. */
+    private BoundPlan rebindPlan(BindEnvironment environment, SchemaHistory history) {
+        try {
+            BoundPlan sharedPlan = literalForm == null ? null : literalForm.findPlan(environment, history, plan);
+            if (sharedPlan != null && sharedPlan.getCommand().equals(plan.getCommand())) {
+                return sharedPlan;
+            }
+        } catch (WharfException e) {
+            // The statement's own plan gives any other error, with its position.
+            if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+                throw e;
+            }
+        }
+        return statement.getPlan(environment, parameterTypes, history, plan);
     }
 
     /** Makes this EXECUTE statement describe the rows of {@code target}. */
