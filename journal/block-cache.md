@@ -69,3 +69,16 @@ With a home node paused, the slowest lookup took 107 ms. On a full disk, cold sc
 - The first version made a cold `MERGE` of 250,000 rows take 3.5 to 4.1 s instead of 2.8 to 3.0 s. Its tasks fetched 8 MiB at a time, and held the memory for
   decoding meanwhile. A bulk read now fetches all of its pages to the disk first. In four runs each, it then took 3.3 to 4.2 s against 3.3 to 3.9 s.
   The new builds also had unrelated changes.
+
+## Key indexes that exceed the cache
+
+Commits of 500 random uuids into 12 million rows without runs, with a cache of 16 MB. Each figure is the bytes that the node received for a commit, in one run.
+
+| | New keys | 20% existing keys |
+|---|---|---|
+| The earlier caches | 62 MB | 70 MB |
+| The block cache, which admitted filters up to 90% but protected them up to 50% | 99 MB | 143 MB |
+| Filters protected up to 90% | 87 MB | 128 MB |
+| Also a negative cache for each index without a filter | 53 MB | 60 MB |
+
+Evicted filters were the first guess, and the smaller cause. The larger was repeated lookups of a commit's keys, which the earlier range cache served from the heap.

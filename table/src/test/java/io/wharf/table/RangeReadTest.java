@@ -16,6 +16,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.index.BulkKeyLookup;
+import io.wharf.table.key.KeyIndexReader;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.Checkpoint;
@@ -134,6 +135,51 @@ class RangeReadTest {
             reader.commitWorkspace(
                     TestDatabase.insertRows(reader.beginTransaction(), createRows(LongStream.range(-9000, 1))));
             assertThat(rangeBytes).hasPositiveValue();
+        }
+    }
+
+    /** The cache holds about five of the eight filters. The blocks that are read for the other files must not evict them. */
+    @Test
+    void keepsBloomFiltersThatTakeMostOfTheCache() {
+        keyKind = KeyKind.RANDOM_UUID;
+        loadFiles(8, FILE_ROW_COUNT);
+        long filterBytes = KeyIndexReader.getFilterRange(FILE_ROW_COUNT).length();
+        try (TestDatabase reader = startReader(6 * filterBytes)) {
+            Random random = new Random(1);
+            for (int round = 0; round < 30; round++) {
+                var _ = reader.head.getTable(TABLE_ID).findKeys(createKeys(random.longs(8, Long.MIN_VALUE, 0)));
+            }
+            assertThat(reader.head.getTable(TABLE_ID).getSegments().stream()
+                            .map(segment -> ((StoredFile) segment.data())
+                                    .getDescriptor()
+                                    .getKeyIndex()
+                                    .getObject()
+                                    .getKey())
+                            .filter(key -> reader.storage.getBlockCache().isComplete(key + "#filter")))
+                    .hasSize(5);
+        }
+    }
+
+    /** A commit can look up its keys more than once. A deleted key stays visible to earlier snapshots. */
+    @Test
+    void repeatedLookupOfAbsentKeysTransfersNothing() {
+        keyKind = KeyKind.RANDOM_UUID;
+        loadFiles(1, FILE_ROW_COUNT);
+        try (TestDatabase reader = startReader(1000)) {
+            TableSnapshot earlier = reader.head.getTable(TABLE_ID);
+            RowBatch keys = createKeys(LongStream.range(-100, 100));
+            long[] expected = writer.head.getTable(TABLE_ID).findKeys(keys);
+            try (TableWriter table =
+                    reader.beginTransaction().openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+                table.deleteRows(new long[] {expected[150]}, 1);
+                reader.commitWorkspace(table.finish());
+            }
+            assertThat(reader.head.getTable(TABLE_ID).findKeys(keys)[150]).isEqualTo(TableSnapshot.ABSENT);
+            assertThat(earlier.findKeys(keys)).isEqualTo(expected);
+
+            rangeBytes.set(0);
+            assertThat(earlier.findKeys(createKeys(LongStream.range(-100, 0)))).containsOnly(TableSnapshot.ABSENT);
+            assertThat(rangeBytes).hasValue(0);
         }
     }
 

@@ -53,7 +53,10 @@ final class BlockDirectory implements AutoCloseable {
     private static final int WINDOW_DIVISOR = 4;
 
     /** Key indexes in use are not evicted while they take at most this part of the capacity: commits wait for them. */
-    private static final int PROTECTED_INDEX_DIVISOR = 2;
+    static final double MAX_INDEX_FRACTION = 0.9;
+
+    /** The window yields to mapped indexes, down to this part of the cache. */
+    private static final int MIN_WINDOW_DIVISOR = 10;
 
     private static final long INDEX_USE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -100,12 +103,14 @@ final class BlockDirectory implements AutoCloseable {
     /** The capacity, or less while the disk is nearly full. */
     private volatile long limitBytes;
 
+    /** Written only with this monitor. */
+    private volatile long mappedBytes;
+
     // Guarded by this.
     private final SequencedSet<CachedObject> clock = new LinkedHashSet<>();
     private final SequencedSet<CachedObject> window = new LinkedHashSet<>();
     private final Set<CachedObject> mappedObjects = new LinkedHashSet<>();
     private final Set<Path> dirtyPaths = new LinkedHashSet<>();
-    private long mappedBytes;
     private long dirtyBytes;
 
     BlockDirectory(Path directory, long capacityBytes) {
@@ -130,7 +135,11 @@ final class BlockDirectory implements AutoCloseable {
 
     /** Returns how much a scan can add before it evicts its own blocks. */
     long getWindowCapacityBytes() {
-        return Math.max(limitBytes / WINDOW_DIVISOR, limitBytes - getSizeBytes());
+        return Math.max(computeMaxWindowBytes(limitBytes), limitBytes - getSizeBytes());
+    }
+
+    private long computeMaxWindowBytes(long maxSizeBytes) {
+        return Math.clamp(maxSizeBytes - mappedBytes, maxSizeBytes / MIN_WINDOW_DIVISOR, maxSizeBytes / WINDOW_DIVISOR);
     }
 
     @Nullable
@@ -444,7 +453,7 @@ final class BlockDirectory implements AutoCloseable {
         if (clock.isEmpty() || (getSizeBytes() + pendingBytes.get() <= maxSizeBytes && !exceedsCount)) {
             return null;
         }
-        long maxWindowBytes = maxSizeBytes / WINDOW_DIVISOR;
+        long maxWindowBytes = computeMaxWindowBytes(maxSizeBytes);
         CachedObject hand = clock.getFirst();
         boolean isWindowFull = totals.windowBytes().get() + pendingBytes.get() > maxWindowBytes
                 || (exceedsCount && window.size() > clock.size() / WINDOW_DIVISOR);
@@ -457,7 +466,7 @@ final class BlockDirectory implements AutoCloseable {
         clock.addLast(hand);
         // On a full disk, the mapping of an evicted index would keep its space while the index is downloaded again.
         boolean protectsIndexes = mappedObjects.size() <= MAX_MAPPED_INDEX_COUNT
-                && (mappedBytes <= capacityBytes / PROTECTED_INDEX_DIVISOR
+                && ((double) mappedBytes <= (double) capacityBytes * MAX_INDEX_FRACTION
                         || (maxSizeBytes < capacityBytes && getSizeBytes() <= capacityBytes));
         return () -> changeObject(hand, () -> sweepObject(hand, protectsIndexes));
     }

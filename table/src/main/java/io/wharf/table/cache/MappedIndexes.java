@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class MappedIndexes {
     /** The more reads a mapped byte saves, the more of the cache may be mapped when the object is admitted. */
     public enum Kind {
-        BLOOM_FILTER(0.9),
+        BLOOM_FILTER(BlockDirectory.MAX_INDEX_FRACTION),
         KEY_INDEX(0.5);
 
         private final double maxCapacityFraction;

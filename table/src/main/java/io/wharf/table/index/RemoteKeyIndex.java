@@ -66,8 +66,18 @@ public final class RemoteKeyIndex {
             return Optional.of(file.loadKeyIndex());
         }
         storage.getMappedIndexes().recordRead(object, readBytes, file::loadKeyIndex);
-        Optional<KeyIndex> subset = new KeyIndexReader(this::readRanges, file.getRowCount())
-                .readSubset(codes.longStream().sorted().toArray(), isDeleted);
+        AbsentCodes absentCodes = filter == null && codes.size() > MAX_UNFILTERED_PROBE_COUNT && !file.hasDenseKeys()
+                ? storage.getObjectReader()
+                        .loadMetadata(object, AbsentCodes.class, AbsentCodes::new, _ -> AbsentCodes.MAX_HEAP_BYTES)
+                : null;
+        long[] unknownCodes = codes.longStream()
+                .filter(code -> absentCodes == null || !absentCodes.containsCode(code))
+                .sorted()
+                .toArray();
+        Optional<KeyIndex> subset = unknownCodes.length == 0
+                ? Optional.empty()
+                : new KeyIndexReader(this::readRanges, file.getRowCount())
+                        .readSubset(unknownCodes, isDeleted, absentCodes == null ? _ -> {} : absentCodes::addCode);
         if (subset.isEmpty()) {
             missCount.addAndGet(codes.size());
         }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Reads chosen entries of a stored {@link KeyIndex} by range, in one round trip for each of its sections. */
@@ -39,9 +40,17 @@ public final class KeyIndexReader {
         return new ByteRange(0, KeyIndexLayout.computeFencesOffset(keyCount));
     }
 
-    /** Returns an index of the live rows that have one of the ascending {@code codes}, unless there are none. */
-    public Optional<KeyIndex> readSubset(long[] codes, IntPredicate isDeleted) {
-        List<Row> rows = readRows(codes).stream()
+    /**
+     * Returns an index of the live rows that have one of the ascending {@code codes}, unless there are none.
+     * {@code absentCodeListener} receives each code that no row has, live or deleted.
+     */
+    public Optional<KeyIndex> readSubset(long[] codes, IntPredicate isDeleted, LongConsumer absentCodeListener) {
+        List<Row> storedRows = readRows(codes);
+        long[] storedCodes = storedRows.stream().mapToLong(Row::code).sorted().toArray();
+        Arrays.stream(codes)
+                .filter(code -> Arrays.binarySearch(storedCodes, code) < 0)
+                .forEach(absentCodeListener);
+        List<Row> rows = storedRows.stream()
                 .filter(row -> !isDeleted.test(row.position))
                 .sorted(Comparator.comparingInt(Row::position))
                 .toList();

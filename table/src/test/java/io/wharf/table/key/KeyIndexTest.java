@@ -63,7 +63,8 @@ class KeyIndexTest {
                         Arrays.stream(searchedKeys.getCodes(), 0, searchedKeys.size())
                                 .sorted()
                                 .toArray(),
-                        _ -> false)
+                        _ -> false,
+                        _ -> {})
                 .ifPresent(subset -> subset.findKeys(rangeLookup, 0, rangeLookup.getRankCount(), _ -> false, 0));
         assertThat(rangeLookup.getAddresses()).isEqualTo(fileLookup.getAddresses());
         return fileLookup.getAddresses();
