@@ -21,6 +21,8 @@ public record Identity(
         long sourceTableId,
         boolean trusted,
         @Nullable String sequenceName) {
+    public static final String FUNCTION_NAME_PREFIX = "next value of counter ";
+
     public enum Kind {
         SERIAL,
         BY_DEFAULT,
@@ -58,6 +60,6 @@ public record Identity(
 
     /** Returns the name under which plans call the generator. */
     public String formatFunctionName() {
-        return "next value of counter " + counterId;
+        return FUNCTION_NAME_PREFIX + counterId;
     }
 }

@@ -35,6 +35,23 @@ class LockTest extends AccessTestBase {
     }
 
     @Test
+    void errorReleasesTransactionLocksUnlessASavepointFollowsThem() {
+        local.execute("BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT s");
+        local.expectError("SELECT 1 / 0", "22012");
+        assertThat(remote.queryValue(TRY_LOCK)).isEqualTo("0");
+        local.execute("ROLLBACK TO s; RELEASE s");
+        local.expectError("SELECT 1 / 0", "22012");
+        assertThat(remote.queryValue(TRY_LOCK)).isEqualTo("1");
+    }
+
+    @Test
+    void rowsAfterALimitTakeNoLocks() {
+        String sql = "SELECT slot FROM generate_series(1, 10) slot WHERE pg_try_advisory_lock(slot) LIMIT 1";
+        assertThat(local.query(sql)).containsExactly("1");
+        assertThat(remote.query(sql)).containsExactly("2");
+    }
+
+    @Test
     void holderSeesTheCommitsOfEarlierHolders() throws Exception {
         runConcurrently(4, index -> {
             TestSession session = openSession(index % 2);

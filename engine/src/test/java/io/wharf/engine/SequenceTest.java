@@ -31,6 +31,22 @@ class SequenceTest extends AccessTestBase {
                 .isEqualTo("80000");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(id, copy) SELECT nextval('items_id_seq'), currval('items_id_seq') FROM generate_series(1, 3)",
+                "(copy) SELECT lastval() FROM generate_series(1, 3)",
+                "(n) VALUES (1), (2), (3)",
+                "(n) VALUES (1), (2), (3) ON CONFLICT DO NOTHING",
+                "(n) SELECT generate_series(1, 3)"
+            })
+    void currvalReturnsTheValueOfItsOwnRow(String sourceSql) {
+        local.execute("CREATE TABLE items (id serial PRIMARY KEY, copy bigint, n int)");
+        local.execute("ALTER TABLE items ALTER copy SET DEFAULT currval('items_id_seq')");
+        local.execute("INSERT INTO items " + sourceSql);
+        assertThat(local.query("SELECT copy FROM items ORDER BY id")).containsExactly("1", "2", "3");
+    }
+
     @Test
     void insertFromBeforeARestartConflicts() {
         local.execute("CREATE SEQUENCE ids; CREATE TABLE items (id bigint DEFAULT nextval('ids'))");

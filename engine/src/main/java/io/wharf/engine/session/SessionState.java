@@ -412,6 +412,11 @@ final class SessionState implements TransactionManager.Listener {
         locks.releaseTransactionLocks(0);
     }
 
+    @Override
+    public void abortBlock() {
+        locks.releaseTransactionLocks(0);
+    }
+
     private String normalizeMode(Setting setting, @Nullable String value, String defaultKey) {
         return value == null
                 ? settings.getValues().getValue(defaultKey)

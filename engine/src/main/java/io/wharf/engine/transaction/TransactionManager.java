@@ -35,6 +35,9 @@ public final class TransactionManager {
 
         void finishTransaction(boolean committed);
 
+        /** Runs when a block without savepoints fails, and so can only be rolled back. */
+        void abortBlock();
+
         /** Runs once a committed transaction has released its snapshot. It throws no {@link WharfException}. */
         void completeCommit();
 
@@ -150,6 +153,7 @@ public final class TransactionManager {
         status = TransactionStatus.FAILED;
         if (savepoints.isEmpty()) {
             Objects.requireNonNull(transaction).releaseResources();
+            listener.abortBlock();
         }
     }
 

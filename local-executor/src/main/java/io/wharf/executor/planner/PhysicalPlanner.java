@@ -67,7 +67,7 @@ public final class PhysicalPlanner implements QueryExecutor {
 
     @Override
     public PreparedQuery prepareQuery(Plan plan) {
-        return RowByRowQuery.changesSettings(plan)
+        return RowByRowQuery.needsRowOrder(plan)
                 ? new RowByRowQuery(plan, this::prepareBatchQuery)
                 : prepareBatchQuery(plan);
     }
@@ -79,7 +79,7 @@ public final class PhysicalPlanner implements QueryExecutor {
 
     @Override
     public PreparedQuery prepareBulkQuery(Plan plan) {
-        return RowByRowQuery.changesSettings(plan)
+        return RowByRowQuery.needsRowOrder(plan)
                 ? prepareQuery(plan)
                 : createQuery(plan, keyJoins == null ? null : keyJoins.compilePageScan(plan, this));
     }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * A query that calls {@code set_config}. The nodes that change a setting, or read one between its changes, pass on each row before they
+ * A query for which {@link #needsRowOrder} holds. The nodes that change a setting, or read one between its changes, pass on each row before they
  * take the next, as PostgreSQL's do. The other parts of the plan run as ordinary queries.
  */
 public final class RowByRowQuery implements PreparedQuery {
@@ -24,8 +24,8 @@ public final class RowByRowQuery implements PreparedQuery {
         this.source = new RowSourceCompiler(plan, prepareQuery).compileQuery(plan);
     }
 
-    public static boolean changesSettings(Plan plan) {
-        return SettingAccess.CHANGE.occursIn(plan);
+    public static boolean needsRowOrder(Plan plan) {
+        return SettingAccess.needsRowOrder(plan);
     }
 
     @Override

@@ -35,9 +35,9 @@ interface RowSource {
             if (sizeBytes.addAndGet(ValueSizes.estimateSizeBytes(row)) > RowProgram.MAX_OUTPUT_BYTES) {
                 throw new WharfException(
                                 SqlState.OUT_OF_MEMORY,
-                                "the rows for which a statement calls set_config exceed %d bytes"
+                                "the rows for which a statement calls set_config, currval or lastval exceed %d bytes"
                                         .formatted(RowProgram.MAX_OUTPUT_BYTES))
-                        .withHint("Call set_config in a statement or a subquery of its own.");
+                        .withHint("Call the function in a statement or a subquery of its own.");
             }
             rows.add(row);
             if (rows.size() == BATCH_ROW_COUNT) {

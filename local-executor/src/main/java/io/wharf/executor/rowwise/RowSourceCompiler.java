@@ -312,7 +312,8 @@ final class RowSourceCompiler {
             Plan query = Plans.rewrite(table.query(), replaceScan);
             if (table.recursive()) {
                 if (SettingAccess.CHANGE.occursIn(query)) {
-                    throw WharfException.createUnsupported("set_config in a recursive query");
+                    throw WharfException.createUnsupported(
+                            "set_config, or a sequence or lock function whose order matters, in a recursive query");
                 }
                 query = new Plan.With(
                         List.of(new Plan.CommonTable(table.id(), query, true)),

@@ -1,40 +1,75 @@
 package io.wharf.executor.rowwise;
 
+import io.wharf.data.Identity;
+import io.wharf.sql.function.LockFunctions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import java.util.function.Predicate;
 
-/** Finds the calls that use the session's settings, in subqueries too. */
+/** Finds the calls that use the session's settings, current sequence values or locks, in subqueries too. */
 enum SettingAccess {
-    READ("current_setting"),
-    CHANGE("set_config");
+    READ(name -> name.equals("current_setting") || readsCurrentValue(name)),
+    CHANGE(name -> name.equals("set_config") || changesCurrentValue(name) || LockFunctions.isLockFunction(name));
 
-    private final String functionName;
+    @SuppressWarnings("ImmutableEnumChecker") // The predicates have no state.
+    private final Predicate<String> matchesName;
 
-    SettingAccess(String functionName) {
-        this.functionName = functionName;
+    SettingAccess(Predicate<String> matchesName) {
+        this.matchesName = matchesName;
     }
 
     static boolean usesSettings(Expression expression) {
         return READ.occursIn(expression) || CHANGE.occursIn(expression);
     }
 
+    /** Returns whether evaluation in batches could change the result of {@code plan}, or the locks that it takes. */
+    static boolean needsRowOrder(Plan plan) {
+        return callsFunction(plan, "set_config"::equals)
+                || (containsExpression(plan, node -> isCall(node, SettingAccess::readsCurrentValue))
+                        && callsFunction(plan, SettingAccess::changesCurrentValue))
+                || (Plans.containsNode(plan, Plan.Limit.class::isInstance)
+                        && callsFunction(plan, LockFunctions::isLockFunction));
+    }
+
     boolean occursIn(Plan plan) {
-        return occursInNode(plan) || Plans.getInputs(plan).stream().anyMatch(this::occursIn);
+        return callsFunction(plan, matchesName);
     }
 
     boolean occursIn(Expression expression) {
-        return Expressions.anyMatch(expression, node -> {
-            Plan query = Expressions.getSubquery(node);
-            return query != null
-                    ? occursIn(query)
-                    : (node instanceof Expression.Call call
-                            && call.function().name().equals(functionName));
-        });
+        return Expressions.anyMatch(expression, node -> evaluatesFunction(node, matchesName));
     }
 
     boolean occursInNode(Plan node) {
         return Plans.getExpressions(node).stream().anyMatch(this::occursIn);
+    }
+
+    private static boolean readsCurrentValue(String name) {
+        return name.equals("currval") || name.equals("lastval");
+    }
+
+    private static boolean changesCurrentValue(String name) {
+        return name.equals("nextval") || name.equals("setval") || name.startsWith(Identity.FUNCTION_NAME_PREFIX);
+    }
+
+    private static boolean callsFunction(Plan plan, Predicate<String> matchesName) {
+        return containsExpression(plan, node -> evaluatesFunction(node, matchesName));
+    }
+
+    private static boolean evaluatesFunction(Expression node, Predicate<String> matchesName) {
+        Plan query = Expressions.getSubquery(node);
+        return query != null ? callsFunction(query, matchesName) : isCall(node, matchesName);
+    }
+
+    private static boolean isCall(Expression node, Predicate<String> matchesName) {
+        return node instanceof Expression.Call call
+                && matchesName.test(call.function().name());
+    }
+
+    /** It does not search the subqueries of expressions. */
+    private static boolean containsExpression(Plan plan, Predicate<Expression> matches) {
+        return Plans.getExpressions(plan).stream().anyMatch(expression -> Expressions.anyMatch(expression, matches))
+                || Plans.getInputs(plan).stream().anyMatch(input -> containsExpression(input, matches));
     }
 }
