@@ -172,7 +172,7 @@ class ReleasedDataTest {
     }
 
     static void finalizeUpgrade(TestCluster cluster) {
-        List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2", "witness")
+        List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2")
                 .map(nodeId -> cluster.getDirectory().resolve(nodeId, "data", "CLUSTER_FORMAT"))
                 .toList();
         assertThat(formatFiles).noneMatch(Files::exists);

@@ -139,13 +139,13 @@ class SessionHeapTest {
     @Test
     void refusesExcessPreparedStatementsOfWideTable() throws SQLException {
         createWideTable();
-        expectRefusal(() -> repeatInBlock(1000, "PREPARE p%d AS UPDATE wide SET c1 = %<d WHERE id = 1"));
+        expectRefusal(() -> repeatInBlock(1000, "PREPARE p%d AS UPDATE wide w%<d SET c1 = %<d WHERE id = 1"));
     }
 
     @Test
     void refusesPreparedStatementsWhosePlansHaveGrown() throws SQLException {
         TestCluster.executeSql(connection, "DROP TABLE IF EXISTS wide; CREATE TABLE wide (id int PRIMARY KEY, c1 int)");
-        repeatInBlock(1000, "PREPARE p%d AS UPDATE wide SET c1 = %<d WHERE id = 1");
+        repeatInBlock(1000, "PREPARE p%d AS UPDATE wide w%<d SET c1 = %<d WHERE id = 1");
         createWideTable();
         expectRefusal(() -> repeatInBlock(1000, "EXECUTE p%d"));
     }
