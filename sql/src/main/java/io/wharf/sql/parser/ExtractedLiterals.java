@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
     private static final Set<String> ENDING_WORDS =
             Keywords.splitWords("select from join group having window order limit offset fetch for returning values");
     private static final Set<String> OPERATORS = Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "between");
+    private static final Pattern LARGE_NUMBER = Pattern.compile("\\s*[-+]?([\\d_]{19}.*|[\\d_.]+[eE]\\+?\\d+)\\s*");
 
     /** Returns null if {@code statement} has parameters or no such literal, or is neither a query nor an UPDATE or DELETE. */
     public static @Nullable ExtractedLiterals tryExtract(ParsedStatement statement) {
@@ -35,7 +37,9 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
         }
         List<Token> tokens = new Lexer(statement.source(), statement.startOffset()).tokenize(statement.endOffset());
         List<Token> literals = findLiterals(tokens);
-        if (literals.isEmpty() || literals.size() > MAX_LITERAL_COUNT) {
+        if (literals.isEmpty()
+                || literals.size() > MAX_LITERAL_COUNT
+                || literals.stream().anyMatch(ExtractedLiterals::isLargeNumeric)) {
             return null;
         }
         StringBuilder sql = new StringBuilder();
@@ -61,6 +65,12 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
                         .toString(),
                 types,
                 texts);
+    }
+
+    /** A numeric parameter holds 18 digits before the point, whereas a constant has the precision that it needs. */
+    private static boolean isLargeNumeric(Token literal) {
+        return literal.kind() != TokenKind.INTEGER
+                && LARGE_NUMBER.matcher(literal.text()).matches();
     }
 
     private static List<Token> findLiterals(List<Token> tokens) {
