@@ -107,6 +107,9 @@ public record AccessPolicy(
 
     @Override
     public int getFormatVersion() {
+        if (roles.values().stream().anyMatch(Role::bypassesRowSecurity)) {
+            return FormatFeature.ROW_SECURITY.getFormatVersion();
+        }
         if (!sessionDefaults.isEmpty()) {
             return FormatFeature.SESSION_DEFAULTS.getFormatVersion();
         }

@@ -1,6 +1,7 @@
 package io.wharf.catalog;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +14,7 @@ import com.google.protobuf.ByteString;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessList;
 import io.wharf.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,12 +36,17 @@ public final class JsonObjects {
         int getFormatVersion();
     }
 
+    /** Only the lists of relations, which are stored in the log, have details. */
+    @JsonIgnoreProperties("details")
+    private interface StoredAccessList {}
+
     private static final String CHECKSUM_FIELD = "crc32c";
     private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
     private static final ObjectMapper MAPPER = new ObjectMapper()
             .setVisibility(PropertyAccessor.ALL, JsonAutoDetect.Visibility.NONE)
             .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)
             .setVisibility(PropertyAccessor.CREATOR, JsonAutoDetect.Visibility.ANY)
+            .addMixIn(AccessList.class, StoredAccessList.class)
             .registerModule(new SimpleModule()
                     .addSerializer(ByteString.class, new StdDelegatingSerializer(new ByteStringToArray()))
                     .addDeserializer(ByteString.class, new StdDelegatingDeserializer<>(new ArrayToByteString())));

@@ -1,5 +1,6 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,17 +19,18 @@ public record Role(
         boolean canLogin,
         boolean canCreateDatabase,
         @Nullable ScramVerifier verifier,
-        Set<String> parentRoles) {
+        Set<String> parentRoles,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity) {
     public Role {
         id = Objects.requireNonNullElse(id, name);
     }
 
     /** Creates an initial role of a cluster, which can log in. */
     public Role(String name, boolean superuser, ScramVerifier verifier) {
-        this(name, name, superuser, true, superuser, verifier, Set.of());
+        this(name, name, superuser, true, superuser, verifier, Set.of(), false);
     }
 
     public Role withParentRoles(Set<String> roleNames) {
-        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, roleNames);
+        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, roleNames, bypassesRowSecurity);
     }
 }

@@ -7,6 +7,8 @@ public enum FormatFeature {
     SEQUENCES(2, "a change of a sequence"),
     OBJECT_COMMENTS(2, "a comment on a schema, an index or a constraint"),
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),
+    NON_ASCII_INTERNAL_CHARS(2, "storing a non-ASCII \"char\""),
+    ROW_SECURITY(3, "row security, a privilege on columns or a view option"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     VOTE_BATCHES(2, "a batch of storage votes"),

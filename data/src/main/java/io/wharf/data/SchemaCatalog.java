@@ -46,6 +46,11 @@ public interface SchemaCatalog {
     /** Returns the owners and grants. An object without an entry has the default list of its kind. */
     Map<AccessKey, AccessList> getAccessLists();
 
+    default RowSecurity getRowSecurity(long tableId) {
+        AccessList list = getAccessLists().get(new AccessKey.Relation(tableId));
+        return list == null ? RowSecurity.NONE : list.getRowSecurity();
+    }
+
     /** Returns the comments on schemas, indexes and constraints. A comment that was removed may have an empty text. */
     default Map<CommentKey, String> getComments() {
         return Map.of();

@@ -11,6 +11,7 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.PeerInterceptor;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
@@ -119,6 +120,17 @@ final class TestCluster implements AutoCloseable {
             SessionMemory.Limits sessionLimits,
             @Nullable TestWriteGroup group,
             boolean hasColumnCache) {
+        this(directory, writeLimits, sessionLimits, group, hasColumnCache, ClusterFormat.LATEST_VERSION);
+    }
+
+    TestCluster(
+            Path directory,
+            WriteLimits writeLimits,
+            SessionMemory.Limits sessionLimits,
+            @Nullable TestWriteGroup group,
+            boolean hasColumnCache,
+            int formatVersion) {
+        catalog.updateTopology(topology -> topology.withFormatVersion(formatVersion));
         this.group = group;
         this.hasColumnCache = hasColumnCache;
         catalog.putRole(new Role(ADMIN_NAME, true, ScramVerifier.createFromPassword("password")));
@@ -195,7 +207,8 @@ final class TestCluster implements AutoCloseable {
                 duckDb,
                 group == null
                         ? TableStorage.Options.createDefault(fileDirectory, MEMORY_BYTES)
-                        : TestWriteGroup.createOptions(fileDirectory));
+                        : TestWriteGroup.createOptions(fileDirectory),
+                new ClusterFormat(catalog.readTopology().formatVersion()));
         closer.register(storage::close);
         RpcTransport transport = new RpcTransport(nodeId, 1, "secret");
         closer.register(transport::close);

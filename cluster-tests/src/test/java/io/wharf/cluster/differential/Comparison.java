@@ -31,6 +31,15 @@ final class Comparison {
         this.wharf = wharf;
     }
 
+    /** Runs {@code sql}, which changes the cluster and not a database, on both servers. */
+    void executeOnServers(String sql) throws SQLException {
+        try (Connection expected = postgres.openConnection("postgres", new Properties());
+                Connection actual = wharf.openConnection("wharf", new Properties())) {
+            TestCluster.executeSql(expected, sql);
+            TestCluster.executeSql(actual, sql);
+        }
+    }
+
     List<String> findDifferences(List<Step> steps, Variant variant) throws SQLException, IOException {
         String databaseName = "differential_" + ProcessHandle.current().pid() + "_" + DATABASE_COUNT.incrementAndGet();
         try (Connection postgresAdministrator = postgres.openConnection("postgres", new Properties());

@@ -35,6 +35,7 @@ class DifferentialTest {
             "system_catalog,edge_values,guarded_subqueries,exists_extrema,syntax_limits,wide_values,shared_subqueries,disjunctive_joins,"
                     + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
                     + "row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,expression_forms,"
+                    + "row_security,column_privileges,"
                     + "late_projections,setting_calls,sessions,sequences,upsert_conversions,unique,trailing_spaces,"
                     + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
@@ -46,7 +47,7 @@ class DifferentialTest {
     private static Comparison comparison;
 
     @BeforeAll
-    static void startServers(@TempDir Path directory) throws IOException {
+    static void startServers(@TempDir Path directory) throws IOException, SQLException {
         postgres = PostgresServer.start(
                 Path.of(Programs.getPostgresProgram("postgres")).getParent(), Map.of("fsync", "off", "jit", "off"));
         cluster = TestCluster.start(directory, "ingest");
@@ -57,6 +58,7 @@ class DifferentialTest {
                                         postgres.getPort(), databaseName, PostgresServer.USER, postgres.getPassword()),
                         properties),
                 (databaseName, properties) -> cluster.openConnection(NODE, databaseName, properties));
+        comparison.executeOnServers("CREATE ROLE tenant; CREATE ROLE keeper; CREATE ROLE auditor BYPASSRLS");
     }
 
     @AfterAll

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.wharf.catalog.Catalog;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.common.ClusterFormat;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
@@ -34,7 +35,7 @@ class ReleasedDataTest {
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
-    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5"})
+    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98"})
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
@@ -175,9 +176,11 @@ class ReleasedDataTest {
         List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2")
                 .map(nodeId -> cluster.getDirectory().resolve(nodeId, "data", "CLUSTER_FORMAT"))
                 .toList();
-        assertThat(formatFiles).noneMatch(Files::exists);
+        String latestVersion = Integer.toString(ClusterFormat.LATEST_VERSION);
+        assertThat(formatFiles).noneSatisfy(file -> assertThat(file).content().startsWith(latestVersion));
         assertThat(cluster.runWharf("cluster", "finalize-upgrade")).contains("version is now");
-        await().untilAsserted(() -> assertThat(formatFiles).allMatch(Files::exists));
+        await().untilAsserted(() -> assertThat(formatFiles)
+                .allSatisfy(file -> assertThat(file).content().startsWith(latestVersion)));
     }
 
     private static void checkConstraints(TestCluster cluster) throws SQLException {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,9 +126,10 @@ final class PlanEncoding {
     }
 
     private static ScalarFunction resolveFunction(String name, List<SqlType> argumentTypes) {
-        return name.equals(FunctionCatalog.CHECK_VIOLATION.name())
-                ? FunctionCatalog.CHECK_VIOLATION
-                : FunctionCatalog.resolveScalar(name, argumentTypes);
+        return Stream.of(FunctionCatalog.CHECK_VIOLATION, FunctionCatalog.POLICY_VIOLATION)
+                .filter(function -> function.name().equals(name))
+                .findAny()
+                .orElseGet(() -> FunctionCatalog.resolveScalar(name, argumentTypes));
     }
 
     private static boolean isSameFunction(ScalarFunction first, ScalarFunction second) {

@@ -7,6 +7,8 @@ import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.RowPolicy;
+import io.wharf.data.RowSecurity;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
@@ -31,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Authorizes one {@link AccessEdit}, and translates it to the schema changes that it makes in one catalog. */
 final class AccessEditPlanner {
@@ -84,6 +87,8 @@ final class AccessEditPlanner {
             }
             case AccessEdit.ChangeDefaultPrivileges edit -> changeDefaultPrivileges(edit);
             case AccessEdit.SetRelationOwner edit -> setRelationOwner(edit);
+            case AccessEdit.SetRowSecurity edit -> setRowSecurity(edit);
+            case AccessEdit.ReplacePolicy edit -> replacePolicy(edit);
             case AccessEdit.SetSchemaOwner edit ->
                 transferSchema(edit.schemaName(), user.resolveOwnRole(edit.ownerName()));
             case AccessEdit.CreateOwnedSchema edit -> createSchema(edit);
@@ -121,7 +126,7 @@ final class AccessEditPlanner {
                 .forEach(user::resolveRole);
         for (RelationDefinition relation : relations) {
             ResolvedGrant grant = ResolvedGrant.resolveChange(
-                    change, Securable.Kind.selectForRelations(relation instanceof SequenceDefinition), user);
+                    change, Securable.Kind.selectForRelations(relation instanceof SequenceDefinition), relation, user);
             Set<Integer> droppedColumnIds = checker.getCurrentDefinition(relation) instanceof TableDefinition table
                     ? table.listDroppedColumnIds()
                     : Set.of();
@@ -146,10 +151,51 @@ final class AccessEditPlanner {
         }
     }
 
+    private void setRowSecurity(AccessEdit.SetRowSecurity edit) {
+        if (edit.ifExists() && skipMissingRelation(edit.tableName())) {
+            return;
+        }
+        RelationDefinition table = resolveRelation(edit.tableName(), SchemaSyntax.ObjectKind.TABLE);
+        if (!(table instanceof TableDefinition)) {
+            throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(table.name()));
+        }
+        updateRowSecurity(
+                table,
+                security -> new RowSecurity(
+                        Objects.requireNonNullElse(edit.enabled(), security.enabled()),
+                        Objects.requireNonNullElse(edit.forced(), security.forced()),
+                        security.policies()));
+    }
+
+    private void replacePolicy(AccessEdit.ReplacePolicy edit) {
+        checker.requireSchemaUsage(edit.table());
+        Set<String> roleIds = edit.roleNames().contains(AccessList.PUBLIC)
+                ? Set.of(AccessList.PUBLIC)
+                : edit.roleNames().stream()
+                        .map(name -> user.resolveRole(name).id())
+                        .collect(Collectors.toSet());
+        RowPolicy policy = edit.replacement();
+        updateRowSecurity(
+                edit.table(),
+                security -> security.replacePolicy(
+                        edit.name(), policy == null || roleIds.isEmpty() ? policy : policy.withRoleIds(roleIds)));
+    }
+
+    private void updateRowSecurity(RelationDefinition table, UnaryOperator<RowSecurity> update) {
+        updateRelation(table, list -> list.withRowSecurity(update.apply(list.getRowSecurity())));
+    }
+
+    /** Returns whether the relation is missing, in which case it adds a notice. */
+    private boolean skipMissingRelation(List<String> nameParts) {
+        boolean isMissing = findRelation(nameParts).isEmpty();
+        if (isMissing) {
+            notices.add("relation \"%s\" does not exist, skipping".formatted(nameParts.getLast()));
+        }
+        return isMissing;
+    }
+
     private void setRelationOwner(AccessEdit.SetRelationOwner edit) {
-        if (edit.ifExists() && findRelation(edit.relationName()).isEmpty()) {
-            notices.add("relation \"%s\" does not exist, skipping"
-                    .formatted(edit.relationName().getLast()));
+        if (edit.ifExists() && skipMissingRelation(edit.relationName())) {
             return;
         }
         RelationDefinition relation = resolveRelation(edit.relationName(), edit.kind());
@@ -217,7 +263,10 @@ final class AccessEditPlanner {
             if (roleIds.contains(list.owner())) {
                 updatedLists.put(key, new AccessList(list.owner(), Map.of()));
             } else if (mayRevoke && roleIds.stream().anyMatch(list::referencesRole)) {
-                updatedLists.put(key, removeGrantees(list, roleIds));
+                updatedLists.put(
+                        key,
+                        removeGrantees(list, roleIds)
+                                .withRowSecurity(list.getRowSecurity().removeRoles(roleIds)));
             }
         });
         List<String> schemaNames = listOwnedSchemas(roleIds);

@@ -1,9 +1,12 @@
 package io.wharf.engine.access;
 
 import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.RowSecurity;
 import io.wharf.data.SchemaCatalog;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The schemas and relations whose privileges apply to a statement: the newest committed ones, with the transaction's own changes.
@@ -35,6 +38,21 @@ public record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaC
     /** Returns whether another transaction has altered or dropped {@code relation} since the snapshot. */
     boolean isChangedConcurrently(RelationDefinition relation) {
         return !base.equals(latest) && !base.findRelation(relation.id()).equals(latest.findRelation(relation.id()));
+    }
+
+    /** Returns whether another transaction has changed which rows of the table its policies show. */
+    boolean hasChangedRowSecurity(long tableId) {
+        RowSecurity security = latest.getRowSecurity(tableId);
+        return security.enabled()
+                && !base.equals(latest)
+                && (!security.equals(base.getRowSecurity(tableId)) || hasChangedOwner(tableId));
+    }
+
+    boolean hasChangedOwner(long relationId) {
+        AccessKey key = new AccessKey.Relation(relationId);
+        return !Optional.ofNullable(base.getAccessLists().get(key))
+                .map(AccessList::owner)
+                .equals(Optional.ofNullable(latest.getAccessLists().get(key)).map(AccessList::owner));
     }
 
     boolean isDroppedConcurrently(RelationDefinition relation) {

@@ -134,6 +134,10 @@ record InitialAccessLists(SessionAccess session, Principal principal, SchemaCata
         AccessList globalDefaults =
                 catalog.getAccessLists().get(new AccessKey.DefaultPrivileges(roleId, null, forSequences));
         return new AccessList(
-                roleId, grants, Map.of(), globalDefaults == null ? Set.of() : globalDefaults.revokedOwnerPrivileges());
+                roleId,
+                grants,
+                Map.of(),
+                globalDefaults == null ? Set.of() : globalDefaults.revokedOwnerPrivileges(),
+                null);
     }
 }

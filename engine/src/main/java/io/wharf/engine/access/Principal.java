@@ -5,11 +5,15 @@ import io.wharf.catalog.Role;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
+import io.wharf.data.ColumnGrant;
 import io.wharf.data.Privilege;
 import io.wharf.sql.command.AccessEdit;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,7 @@ public final class Principal {
     private final Set<String> granteeIds = new HashSet<>(Set.of(AccessList.PUBLIC));
 
     private final boolean superuser;
+    private final Map<String, Optional<Principal>> otherPrincipals = new ConcurrentHashMap<>();
 
     public Principal(AccessPolicy policy, String roleName) {
         this(policy, roleName, roleName);
@@ -86,6 +91,29 @@ public final class Principal {
 
     public boolean isSuperuser() {
         return superuser;
+    }
+
+    boolean bypassesRowSecurity() {
+        return superuser
+                || policy.findRole(roleName).map(Role::bypassesRowSecurity).orElse(false);
+    }
+
+    /** Returns the rights of the role {@code roleId} under the same policy. */
+    Optional<Principal> findOtherPrincipal(String roleId) {
+        return otherPrincipals.computeIfAbsent(
+                roleId,
+                _ -> policy.roles().values().stream()
+                        .filter(role -> role.id().equals(roleId))
+                        .findAny()
+                        .map(role -> new Principal(policy, role.name())));
+    }
+
+    /** Returns the ids of the columns of {@code relation} on which this role has a grant of {@code privilege} of their own. */
+    public Set<Integer> listGrantedColumnIds(Securable relation, Privilege privilege) {
+        return relation.getAccessList(policy).getColumnGrants().stream()
+                .filter(grant -> grant.privilege() == privilege && granteeIds.contains(grant.grantee()))
+                .map(ColumnGrant::columnId)
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether this role is a superuser, is {@code otherName}, or is a member of it. */

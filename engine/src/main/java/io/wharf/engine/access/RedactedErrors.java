@@ -16,13 +16,19 @@ public final class RedactedErrors {
     private static final Pattern SAFE_PREFIX = Pattern.compile("division by zero|(smallint|integer|bigint) out of range"
             + "|numeric field overflow|(invalid input syntax|value too long) for type [a-z ]+(\\(\\d+\\))?");
 
+    private static final Pattern POLICY_VIOLATION =
+            Pattern.compile("(new|target) row violates row-level security policy");
+
     private RedactedErrors() {}
 
     /** Returns whether {@code error}, which a running query has raised, may show a value of a row. */
     public static boolean mayShowValue(WharfException error) {
         SqlState state = error.getSqlState();
         String message = String.valueOf(error.getMessage());
-        if (NAME_ERROR_CLASSES.contains(state.getCode().substring(0, 2))) {
+        if (state == SqlState.INSUFFICIENT_PRIVILEGE
+                && POLICY_VIOLATION.matcher(message).lookingAt()) {
+            return false;
+        } else if (NAME_ERROR_CLASSES.contains(state.getCode().substring(0, 2))) {
             return state != SqlState.FEATURE_NOT_SUPPORTED || message.contains("\"") || message.contains("\\");
         }
         return (state.isDataException() || state == SqlState.PROGRAM_LIMIT_EXCEEDED || state == SqlState.INTERNAL_ERROR)
@@ -36,6 +42,6 @@ public final class RedactedErrors {
                 ? prefix.group()
                 : error.getSqlState().name().toLowerCase(Locale.ROOT).replace('_', ' ');
         return new WharfException(error.getSqlState(), message, error)
-                .withHint("The full message needs SELECT on the tables of the statement's views.");
+                .withHint("The full message needs SELECT on the tables of the statement's views, and no row security.");
     }
 }

@@ -51,7 +51,7 @@ public final class RoleEditor {
             throw new WharfException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
         }
         Role role = applyOptions(
-                new Role(UUID.randomUUID().toString(), name, false, false, false, null, Set.of()),
+                new Role(UUID.randomUUID().toString(), name, false, false, false, null, Set.of(), false),
                 command.options(),
                 createVerifier(command.options()));
         boolean existed = user.getPolicy().findRole(name).isPresent();
@@ -70,6 +70,7 @@ public final class RoleEditor {
         if (!name.equals(user.getRoleName())
                 || options.superuser() != null
                 || options.canLogin() != null
+                || options.bypassesRowSecurity() != null
                 || options.canCreateDatabase() != null) {
             user.requireSuperuser("alter role");
         }
@@ -236,6 +237,7 @@ public final class RoleEditor {
                 Objects.requireNonNullElse(options.canLogin(), role.canLogin()),
                 Objects.requireNonNullElse(options.canCreateDatabase(), role.canCreateDatabase()),
                 options.changesPassword() ? newVerifier : role.verifier(),
-                role.parentRoles());
+                role.parentRoles(),
+                Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity()));
     }
 }

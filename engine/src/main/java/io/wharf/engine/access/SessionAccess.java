@@ -235,6 +235,7 @@ public final class SessionAccess {
 
     /** Returns whether the user may read directly everything that {@code statement} reads through views. */
     public boolean canReadViewSources(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
+
         Principal user = getPrincipal();
         if (user.isSuperuser() || statement.scannedRelations().stream().noneMatch(ViewDefinition.class::isInstance)) {
             return true;
@@ -242,10 +243,35 @@ public final class SessionAccess {
         StatementChecker checker = new StatementChecker(user, this, readCurrentObjects(catalog, transaction, false));
         try {
             statement.scannedRelations().forEach(checker::checkSourceReads);
-            return true;
+            return statement.uses().policySelections().stream()
+                    .allMatch(selection -> new StatementRoles(user, true)
+                            .selectPolicies(selection.table(), null)
+                            .isEmpty());
         } catch (WharfException _) {
             return false;
         }
+    }
+
+    /** Removes the detail of a constraint's {@code error}, which shows a row, unless the user may read the whole table. */
+    public WharfException redactViolation(WharfException error) {
+        WharfException.Subject subject = error.getSubject();
+        if (subject == null
+                || error.getDetail() == null
+                || principal.isSuperuser()
+                || isTemporary(subject.schemaName())) {
+            return error;
+        }
+        SchemaCatalog catalog = snapshots.getCatalog(false);
+        boolean isReadable = catalog.findRelation(subject.schemaName(), subject.tableName())
+                .map(table -> database.getRelation(catalog, table))
+                .filter(table -> principal.hasPrivilege(table, Privilege.SELECT)
+                        && new StatementRoles(principal, true)
+                                .selectPolicies(table.getAccessList(principal.getPolicy()), null)
+                                .isEmpty())
+                .isPresent();
+        return isReadable
+                ? error
+                : new WharfException(error.getSqlState(), String.valueOf(error.getMessage())).withSubject(subject);
     }
 
     /** Returns the DDL of {@code command} with its changes to access lists, or null if it has none. */

@@ -1,6 +1,5 @@
 package io.wharf.engine.access;
 
-import io.wharf.catalog.AccessPolicy;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -15,12 +14,14 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.RelationUses;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the privileges that a bound statement needs, and requires them of one principal. */
 final class StatementChecker {
@@ -67,9 +68,10 @@ final class StatementChecker {
         } else if (statement.command() instanceof Command.LockingQuery query) {
             for (TableDefinition table : query.tables()) {
                 requireSchemaUsage(table);
-                requireRelationPrivilege(principal, table, Privilege.UPDATE);
+                requireColumnPrivilege(principal, table, Privilege.UPDATE, Set.of());
             }
         }
+        checkRowSecurity(statement);
         statement.literalSchemaNames().forEach(name -> requireSchemaPrivilege(principal, name, Privilege.USAGE));
         for (RelationDefinition relation : statement.scannedRelations()) {
             requireSchemaUsage(relation);
@@ -82,6 +84,44 @@ final class StatementChecker {
                 throw createConflict(view);
             }
         }
+    }
+
+    /** The plan has the policies of the snapshot, but the newest grants apply, so both must agree. */
+    private void checkRowSecurity(BoundStatement statement) {
+        for (long tableId : statement.uses().tableIds()) {
+            if (objects.hasChangedRowSecurity(tableId)) {
+                throw new WharfException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to a concurrent change of row security");
+            }
+        }
+        for (long sourceId : statement.viewSourceIds().get(RelationUses.STATEMENT_ID)) {
+            checkRead(principal, getRelation(catalog, sourceId), statement);
+        }
+    }
+
+    /** Requires {@code privilege} on {@code relation}, or on some of its columns that include all {@code columnIds}, if those are known. */
+    private void requireColumnPrivilege(
+            Principal user, RelationDefinition relation, Privilege privilege, @Nullable Set<Integer> columnIds) {
+        Securable object = objects.getRelation(relation);
+        if (user.hasPrivilege(object, privilege)) {
+            return;
+        }
+        Set<Integer> grantedIds = user.listGrantedColumnIds(object, privilege);
+        if (columnIds == null
+                || !grantedIds.containsAll(columnIds)
+                || relation.columns().stream().noneMatch(column -> grantedIds.contains(column.id()))) {
+            requireRelationPrivilege(user, relation, privilege);
+        }
+    }
+
+    private void requireUse(
+            Principal user, long viewId, RelationDefinition relation, Privilege privilege, BoundStatement statement) {
+        requireColumnPrivilege(
+                user,
+                relation,
+                privilege,
+                statement.uses().columnIds().get(new RelationUses.Use(viewId, relation.id(), privilege)));
     }
 
     /** Returns whether another transaction has changed {@code relation}, or any relation below it, since the snapshot. */
@@ -135,7 +175,7 @@ final class StatementChecker {
 
     boolean canOwnerInsert(RelationDefinition copy, RelationDefinition source) {
         return findOwnerId(copy)
-                .flatMap(this::findPrincipal)
+                .flatMap(principal::findOtherPrincipal)
                 .filter(owner -> new StatementChecker(owner, session, objects).canInsert(source))
                 .isPresent();
     }
@@ -148,14 +188,6 @@ final class StatementChecker {
                         : objects.getRelation(relation)
                                 .getAccessList(principal.getPolicy())
                                 .owner());
-    }
-
-    private Optional<Principal> findPrincipal(String roleId) {
-        AccessPolicy policy = principal.getPolicy();
-        return policy.roles().values().stream()
-                .filter(role -> role.id().equals(roleId))
-                .findAny()
-                .map(role -> new Principal(policy, role.name()));
     }
 
     void requireSchemaUsage(RelationDefinition relation) {
@@ -192,10 +224,11 @@ final class StatementChecker {
             case DELETE -> List.of(Privilege.DELETE);
             case MERGE -> List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
         };
-        privileges.forEach(privilege -> requireRelationPrivilege(principal, write.table(), privilege));
+        privileges.forEach(
+                privilege -> requireUse(principal, RelationUses.STATEMENT_ID, write.table(), privilege, statement));
         if (!write.returning().isEmpty()
                 || statement.readTableIds().contains(write.table().id())) {
-            requireRelationPrivilege(principal, write.table(), Privilege.SELECT);
+            requireUse(principal, RelationUses.STATEMENT_ID, write.table(), Privilege.SELECT, statement);
             checkDroppedColumns(write.table(), statement);
         }
         checkSharedGenerators(write);
@@ -242,14 +275,26 @@ final class StatementChecker {
         }
     }
 
-    /** A view reads its relations with the privileges of its owner. */
     private void checkRead(Principal reader, RelationDefinition relation, BoundStatement statement) {
-        requireRelationPrivilege(reader, relation, Privilege.SELECT);
+        checkRead(reader, RelationUses.STATEMENT_ID, relation, statement);
+    }
+
+    /** A view reads its relations with the privileges of its owner, unless it has the option security_invoker. */
+    private void checkRead(Principal reader, long viewId, RelationDefinition relation, BoundStatement statement) {
+        requireUse(reader, viewId, relation, Privilege.SELECT, statement);
         if (!(relation instanceof ViewDefinition view)) {
             return;
         }
-        Optional<String> ownerId = findOwnerId(view);
-        Principal owner = ownerId.flatMap(this::findPrincipal).orElse(null);
+        if (!statement.uses().policySelections().isEmpty()
+                && (objects.isChangedConcurrently(view) || objects.hasChangedOwner(view.id()))) {
+            // The policies were selected for the view's reader in the snapshot.
+            throw createConflict(view);
+        }
+        Optional<String> ownerId = objects.getDefinition(view) instanceof ViewDefinition current
+                        && (current.readsAsInvoker() || view.readsAsInvoker())
+                ? Optional.of(principal.getRoleId())
+                : findOwnerId(view);
+        Principal owner = ownerId.flatMap(principal::findOtherPrincipal).orElse(null);
         if (owner == null) {
             if (ownerId.isPresent() && !principal.isSuperuser()) {
                 throw Principal.createDenial("the owner of view %s has been dropped".formatted(view.name()));
@@ -260,7 +305,7 @@ final class StatementChecker {
             RelationDefinition source = getRelation(catalog, id);
             // A dropped relation has no grants, and a superuser may still read it.
             if (!principal.isSuperuser() || !objects.isDroppedConcurrently(source)) {
-                checkRead(owner, source, statement);
+                checkRead(owner, view.id(), source, statement);
             }
         }
     }

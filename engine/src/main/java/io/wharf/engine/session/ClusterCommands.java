@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /** Executes the statements that change the shared catalog. CREATE and DROP DATABASE take effect at once, and the others when the implicit transaction commits. */
@@ -51,9 +52,9 @@ final class ClusterCommands {
             case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
             case Command.SetHistoryRetention set -> runCommand("ALTER DATABASE", () -> setHistoryRetention(set));
             case AccessCommand.CreateRole create ->
-                runCommand("CREATE ROLE", () -> editRoles().createRole(create));
+                runCommand("CREATE ROLE", () -> editRoles(create.options()).createRole(create));
             case AccessCommand.AlterRole alter ->
-                runCommand("ALTER ROLE", () -> editRoles().alterRole(alter));
+                runCommand("ALTER ROLE", () -> editRoles(alter.options()).alterRole(alter));
             case AccessCommand.ChangeDefault change ->
                 runCommand(
                         change.roleName() == null && change.databaseName() != null ? "ALTER DATABASE" : "ALTER ROLE",
@@ -112,6 +113,13 @@ final class ClusterCommands {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             return pin.getState().getCatalog();
         }
+    }
+
+    private RoleEditor editRoles(AccessCommand.RoleOptions options) {
+        if (Objects.equals(options.bypassesRowSecurity(), true)) {
+            commitService.requireFeature(FormatFeature.ROW_SECURITY);
+        }
+        return editRoles();
     }
 
     private RoleEditor editRoles() {

@@ -337,10 +337,10 @@ final class CommandExecutor {
         } else {
             lines.addAll(query.explainPlan(context));
         }
-        boolean showsDetails =
-                session.getAccess().canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction);
+        boolean showsDetails = !plan.getBoundStatement().uses().hidesRows()
+                && session.getAccess().canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction);
         if (!showsDetails) {
-            // The counts, and even the choice of the executor, depend on the rows that a view hides.
+            // The counts, and even the choice of the executor, depend on the rows that a view or a policy hides.
             lines.subList(write == null ? 0 : 1, lines.size()).clear();
             lines.addAll(PlanText.describePlan(
                     "Logical plan; details need SELECT on the tables of its views",

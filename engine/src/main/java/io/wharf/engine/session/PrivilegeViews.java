@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
@@ -9,6 +10,8 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.Topology;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.ColumnGrant;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -57,6 +60,45 @@ final class PrivilegeViews {
             return new Ownership(ownerName, List.of());
         }
         return new Ownership(ownerName, formatAclItems(listGrants(object), ownerName));
+    }
+
+    /** Returns the grants on one column of {@code relation}, as {@code aclitem}s. */
+    List<String> describeColumnGrants(Securable relation, int columnId) {
+        Set<ColumnGrant> grants = relation.getAccessList(policy).getColumnGrants();
+        if (grants.isEmpty()) {
+            return List.of();
+        }
+        AccessList list = new AccessList(
+                null,
+                grants.stream()
+                        .filter(grant -> grant.columnId() == columnId)
+                        .collect(Collectors.groupingBy(
+                                ColumnGrant::grantee, Collectors.mapping(ColumnGrant::privilege, Collectors.toSet()))));
+        return formatAclItems(listGrants(list, Map.of()), getOwner(relation));
+    }
+
+    /** Returns the rows of {@code wharf_column_grants}. */
+    List<Map<String, Object>> listColumnGrants(CurrentObjects objects) {
+        List<Map<String, Object>> rows = new ArrayList<>();
+        ObjectIdentifiers oids = new ObjectIdentifiers(objects.snapshot());
+        for (RelationDefinition relation : objects.snapshot().getRelations()) {
+            Map<Integer, ColumnDefinition> columnsById = Maps.uniqueIndex(relation.columns(), ColumnDefinition::id);
+            for (ColumnGrant grant :
+                    objects.getRelation(relation).getAccessList(policy).getColumnGrants()) {
+                String grantee =
+                        grant.grantee().equals(AccessList.PUBLIC) ? "PUBLIC" : roleNamesById.get(grant.grantee());
+                ColumnDefinition column = columnsById.get(grant.columnId());
+                if (grantee != null && column != null) {
+                    rows.add(Map.of(
+                            "object_oid", oids.getRelationOid(relation),
+                            "column_number", column.id(),
+                            "column_name", column.name(),
+                            "grantee", grantee,
+                            "privilege_type", grant.privilege().name()));
+                }
+            }
+        }
+        return rows;
     }
 
     /** Returns the rows of {@code pg_default_acl}. Only an entry for all schemas includes the owner's own privileges. */
@@ -168,7 +210,8 @@ final class PrivilegeViews {
         if (!session.getAccess().ownsObject(object, schemaName)) {
             Principal user = session.getAccess().getPrincipal();
             List<Privilege> held = object.kind().getPrivileges().stream()
-                    .filter(privilege -> user.hasPrivilege(object, privilege))
+                    .filter(privilege -> user.hasPrivilege(object, privilege)
+                            || !user.listGrantedColumnIds(object, privilege).isEmpty())
                     .toList();
             rows.add(Map.of(
                     "object_type",
@@ -257,7 +300,7 @@ final class PrivilegeViews {
                 .collect(Collectors.joining());
     }
 
-    private static String getLetter(Privilege privilege) {
+    static String getLetter(Privilege privilege) {
         return switch (privilege) {
             case INSERT -> "a";
             case SELECT -> "r";

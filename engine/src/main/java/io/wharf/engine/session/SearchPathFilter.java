@@ -23,6 +23,10 @@ final class SearchPathFilter {
         this.alwaysConfirms = alwaysConfirms;
     }
 
+    SessionAccess getAccess() {
+        return access;
+    }
+
     /** Calls {@code binder} with the usable part of {@code fullPath}, and again if it fails for an unseen grant. */
     <T> T bindWithPath(List<String> fullPath, SchemaCatalog catalog, Function<List<String>, T> binder) {
         List<String> usablePath = filterPath(fullPath, catalog, false);

@@ -137,6 +137,8 @@ public final class Session implements SqlSession {
             return result;
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
+        } catch (WharfException e) {
+            throw state.redactViolation(e);
         }
     }
 
@@ -158,6 +160,8 @@ public final class Session implements SqlSession {
                     .tryExecuteBatch(executions, endsImplicitTransaction && !state.transactions.isInBlock());
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
+        } catch (WharfException e) {
+            throw state.redactViolation(e);
         }
     }
 
@@ -172,6 +176,8 @@ public final class Session implements SqlSession {
             }
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
+        } catch (WharfException e) {
+            throw state.redactViolation(e);
         }
         becomeIdle();
     }

@@ -6,12 +6,14 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.SessionDefault;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.settings.Setting;
 import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.Transaction;
+import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.system.ClusterInformation;
 import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.table.DataFile;
@@ -20,6 +22,7 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexReader;
 import io.wharf.table.index.IndexSize;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,7 @@ final class SessionInformation implements ClusterInformation {
                         .distinct()
                         .map(this::describeDefaults)
                         .toList();
+            case "wharf_column_grants" -> currentPrivileges.get().listColumnGrants(currentObjects.get());
             case "pg_cursors" -> session.cursors.describeCursors();
             case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
             case "wharf_effective_roles" -> currentPrivileges.get().listEffectiveRoles();
@@ -113,6 +117,8 @@ final class SessionInformation implements ClusterInformation {
                 role.superuser(),
                 "rolcreatedb",
                 role.superuser() || role.canCreateDatabase(),
+                "rolbypassrls",
+                role.bypassesRowSecurity(),
                 "rolcanlogin",
                 role.canLogin()));
         List<String> defaults = formatDefaults(new SessionDefault.Scope(role.id(), null));
@@ -155,6 +161,20 @@ final class SessionInformation implements ClusterInformation {
     public Ownership getRelationOwnership(RelationDefinition relation) {
         return privileges.describeOwnership(
                 session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), relation));
+    }
+
+    @Override
+    public List<String> listColumnGrants(RelationDefinition relation, int columnId) {
+        return privileges.describeColumnGrants(
+                session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), relation), columnId);
+    }
+
+    @Override
+    public List<Map<String, Object>> listPolicies(SchemaCatalog catalog, List<String> searchPath) {
+        return new PolicyViews(
+                        new BindEnvironment(catalog, session.getDatabaseName(), searchPath, ZoneOffset.UTC),
+                        policy.indexRoleNames())
+                .listPolicies();
     }
 
     @Override

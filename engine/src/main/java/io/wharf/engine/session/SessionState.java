@@ -10,6 +10,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
+import io.wharf.engine.access.StatementRoles;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.lock.SessionLocks;
 import io.wharf.engine.settings.SessionSettings;
@@ -172,6 +173,10 @@ final class SessionState implements TransactionManager.Listener {
         return statements;
     }
 
+    WharfException redactViolation(WharfException error) {
+        return error.getSubject() == null ? error : getAccess().redactViolation(error);
+    }
+
     /** Calls {@code binder} with a search path that has passed {@code filter}. */
     <T> T bindInEnvironment(
             SchemaCatalog catalog, SettingValues values, SearchPathFilter filter, Function<BindEnvironment, T> binder) {
@@ -180,7 +185,14 @@ final class SessionState implements TransactionManager.Listener {
                 getSearchPath(values),
                 catalog,
                 path -> binder.apply(new BindEnvironment(
-                        getVisibleCatalog(catalog), getDatabaseName(), path, values.getTimeZone())));
+                        getVisibleCatalog(catalog),
+                        getDatabaseName(),
+                        path,
+                        values.getTimeZone(),
+                        values.getTimeZone(),
+                        new StatementRoles(
+                                filter.getAccess().getPrincipal(),
+                                values.getValue("row_security").equals("on")))));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

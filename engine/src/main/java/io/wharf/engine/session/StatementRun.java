@@ -2,10 +2,8 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
-import io.wharf.data.SchemaChange;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
@@ -26,7 +24,6 @@ import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.state.DatabaseState;
 import java.time.ZoneId;
 import java.util.List;
@@ -159,7 +156,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
         pastTables = plan.getBoundStatement().pastTables();
         context.setListedColumns(plan.getBoundStatement().listedColumns());
         checkPrivileges(plan, catalog);
-        if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
+        if (plan.getBoundStatement().uses().hasFalliblePolicy()) {
+            context.setViewSourceCheck(() -> false);
+        } else if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
             context.setViewSourceCheck(() -> access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
         }
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
@@ -202,12 +201,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
                         environment,
                         transaction,
                         session.services.commitService().getEnvironment().getClusterFormat())));
-        if (change.isPresent() && change.get().changes().stream().anyMatch(SequenceEncoding::usesSequences)) {
-            session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
-        }
-        if (change.isPresent() && change.get().changes().stream().anyMatch(SchemaChange.SetComment.class::isInstance)) {
-            session.services.commitService().requireFeature(FormatFeature.OBJECT_COMMENTS);
-        }
+        change.ifPresent(ddl -> SchemaFeatures.listRequiredFeatures(ddl.changes())
+                .forEach(session.services.commitService()::requireFeature));
         if (command instanceof AccessEdit) {
             lastEditUser = access.getPrincipal();
         }

@@ -105,7 +105,7 @@ public final class Settings {
                 acceptOneOf("bounded", "strong"),
                 "With strong, each snapshot includes every commit acknowledged before it.");
         add(ROLE, NO_ROLE, text, "The role whose privileges the session uses.");
-        add("row_security", "on", flag, "No effect: there are no row security policies.");
+        add("row_security", "on", flag, "If off, a statement to which row security applies is an error.");
         add("timezone_version", TimeZones.readRulesVersion(), constant, "The release of the IANA time zone rules.");
         add("server_version_num", "180000", constant, "The server version as an integer.");
         add(STATEMENT_TIMEOUT, "0", duration, "The maximum duration of a statement; 0 disables the timeout.");

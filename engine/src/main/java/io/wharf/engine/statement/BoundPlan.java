@@ -32,7 +32,8 @@ public final class BoundPlan {
                 && environment.catalog().equals(other.catalog())
                 && environment.searchPath().equals(other.searchPath())
                 && environment.timeZone().equals(other.timeZone())
-                && environment.literalTimeZone().equals(other.literalTimeZone());
+                && environment.literalTimeZone().equals(other.literalTimeZone())
+                && bound.uses().isValidFor(other.roles());
     }
 
     List<SqlType> getDeclaredTypes() {

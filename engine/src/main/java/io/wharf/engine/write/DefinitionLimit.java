@@ -3,6 +3,7 @@ package io.wharf.engine.write;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessList;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
@@ -13,6 +14,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the text in a database's definitions, which the nodes of every group keep on their heaps. */
 final class DefinitionLimit {
@@ -27,12 +29,15 @@ final class DefinitionLimit {
     static void checkChanges(List<SchemaChange> changes, SchemaCatalog before, SchemaCatalog after) {
         if (changes.stream().anyMatch(change -> addsLongText(change, before))
                 && after.getRelations().stream()
-                                .mapToLong(DefinitionLimit::measureText)
-                                .sum()
+                                        .mapToLong(DefinitionLimit::measureText)
+                                        .sum()
+                                + after.getAccessLists().values().stream()
+                                        .mapToLong(DefinitionLimit::measurePolicies)
+                                        .sum()
                         > MAX_TOTAL_LENGTH) {
             throw new WharfException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "the views, defaults, checks, indexes and comments of the database would exceed %d characters"
+                            "the views, defaults, checks, policies, indexes and comments of the database would exceed %d characters"
                                     .formatted(MAX_TOTAL_LENGTH))
                     .withHint("Store long constants in a table, or drop unused views.");
         }
@@ -49,8 +54,21 @@ final class DefinitionLimit {
                                 before.findRelation(relation.id())
                                         .map(DefinitionLimit::measureText)
                                         .orElse(0L));
+            case SchemaChange.ReplaceAccessList replace ->
+                measurePolicies(replace.replacement())
+                        > Math.max(MAX_UNCHECKED_LENGTH, measurePolicies(replace.expected()));
             default -> false;
         };
+    }
+
+    private static long measurePolicies(@Nullable AccessList list) {
+        return list == null
+                ? 0
+                : list.getRowSecurity().policies().stream()
+                        .flatMap(policy ->
+                                Stream.concat(Stream.ofNullable(policy.using()), Stream.ofNullable(policy.check())))
+                        .mapToLong(condition -> condition.sql().length())
+                        .sum();
     }
 
     private static long measureText(RelationDefinition relation) {

@@ -107,7 +107,8 @@ public final class LocalCluster {
                                         true,
                                         true,
                                         ScramVerifier.createFromPassword(layout.password()),
-                                        role.parentRoles())))
+                                        role.parentRoles(),
+                                        role.bypassesRowSecurity())))
                                 .orElse(policy));
             } catch (IOException | RuntimeException exception) {
                 deleteIncompleteRestore();

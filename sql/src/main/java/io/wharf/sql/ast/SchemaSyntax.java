@@ -2,10 +2,13 @@ package io.wharf.sql.ast;
 
 import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
+import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
+import io.wharf.data.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes schemas, tables or views. */
@@ -136,8 +139,33 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             List<Identifier> columnNames,
             QuerySyntax query,
             String querySql,
-            int queryOffset)
+            int queryOffset,
+            Set<ViewDefinition.Option> options)
             implements SchemaSyntax {}
+
+    /** SET or RESET of a view's options. Those that {@code values} omits stay as they are. */
+    record SetViewOptions(Map<ViewDefinition.Option, Boolean> values) implements Alteration {}
+
+    /** The clauses that CREATE POLICY and ALTER POLICY share. Each may be absent. */
+    record PolicyClauses(
+            List<String> roleNames,
+            @Nullable SourceExpression using,
+            @Nullable SourceExpression check) {}
+
+    /** A null {@code command} stands for ALL. */
+    record CreatePolicy(
+            String name,
+            QualifiedName tableName,
+            boolean permissive,
+            @Nullable Privilege command,
+            PolicyClauses clauses)
+            implements SchemaSyntax {}
+
+    record AlterPolicy(
+            String name, QualifiedName tableName, @Nullable String newName, PolicyClauses clauses)
+            implements SchemaSyntax {}
+
+    record DropPolicy(String name, QualifiedName tableName, boolean ifExists) implements SchemaSyntax {}
 
     record IndexKey(SourceExpression value, String operatorClass, boolean descending, boolean nullsFirst) {}
 

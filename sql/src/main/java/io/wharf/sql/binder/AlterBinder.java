@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Casts;
@@ -24,6 +25,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ final class AlterBinder {
                 case SchemaSyntax.SetSchema move -> moveToSchema(relation, move.schemaName());
                 case SchemaSyntax.SetSequenceOptions set ->
                     sequences.applyOptions((SequenceDefinition) relation, set.options(), false);
+                case SchemaSyntax.SetViewOptions set -> setViewOptions((ViewDefinition) relation, set.values());
                 default -> alterColumns(relation, alter.alterations());
             };
             changes.add(new SchemaChange.AlterRelation(
@@ -64,10 +67,19 @@ final class AlterBinder {
         }
         Command.ChangeSchema change = new Command.ChangeSchema(
                 "ALTER " + alter.kind(), changes.stream().distinct().toList(), notices);
+        if (alter.alterations().stream()
+                .allMatch(action -> action instanceof SchemaSyntax.DropColumn drop && drop.cascade())) {
+            change = new PolicyBinder(context).dropDependentPolicies(change);
+        }
         if (alter.alterations().getFirst() instanceof SchemaSyntax.RenameConstraint rename) {
             return CommentBinder.keepComments(catalog, change, rename.constraintName(), rename.newName());
         }
         return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
+    }
+
+    private static ViewDefinition setViewOptions(ViewDefinition view, Map<ViewDefinition.Option, Boolean> values) {
+        return view.withOptions(
+                Sets.filter(Sets.union(view.options(), values.keySet()), option -> values.getOrDefault(option, true)));
     }
 
     private RelationDefinition moveToSchema(RelationDefinition relation, String schemaName) {
@@ -141,7 +153,10 @@ final class AlterBinder {
                 case SchemaSyntax.UniqueElement unique -> builder.addUniqueConstraints(List.of(unique));
                 case SchemaSyntax.UniqueUsingIndex unique -> builder.adoptIndex(unique);
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
-                case SchemaSyntax.RenameRelation _, SchemaSyntax.SetSchema _, SchemaSyntax.SetSequenceOptions _ ->
+                case SchemaSyntax.RenameRelation _,
+                        SchemaSyntax.SetSchema _,
+                        SchemaSyntax.SetSequenceOptions _,
+                        SchemaSyntax.SetViewOptions _ ->
                     throw new IllegalArgumentException(alteration + " cannot follow another action");
             }
         }

@@ -40,6 +40,9 @@ final class BindContext {
     private final RelationResolver relations;
     private final PastTables pastTables;
     private final Coercions coercions = new Coercions(this);
+    private final ColumnUses columnUses = new ColumnUses();
+    private boolean hasUnreadRestrictedTarget;
+    private boolean isDefinitionOnly;
     private final TextForms textForms = new TextForms();
     private final TrailingSpaces trailingSpaces = new TrailingSpaces();
     private final DerivedCollations collations = new DerivedCollations();
@@ -93,6 +96,28 @@ final class BindContext {
 
     RelationResolver getRelations() {
         return relations;
+    }
+
+    /** Records that the statement stores its queries without running them. */
+    void markAsDefinitionOnly() {
+        isDefinitionOnly = true;
+    }
+
+    boolean isDefinitionOnly() {
+        return isDefinitionOnly;
+    }
+
+    ColumnUses getColumnUses() {
+        return columnUses;
+    }
+
+    /** Records that a write under row security names no column of its target, so that the policies for SELECT do not apply. */
+    void markRestrictedTargetAsUnread() {
+        hasUnreadRestrictedTarget = true;
+    }
+
+    boolean hasUnreadRestrictedTarget() {
+        return hasUnreadRestrictedTarget;
     }
 
     PastTables getPastTables() {
@@ -351,14 +376,14 @@ final class BindContext {
         boolean wereTyped = areNationalLiteralsTyped;
         source = null;
         try {
-            return binder.get();
+            return columnUses.bindSeparateText(binder);
         } catch (WharfException error) {
             if (!wereTyped || nationalLiteralCount == initialLiteralCount) {
                 throw error;
             }
             depth = initialDepth;
             areNationalLiteralsTyped = false;
-            return binder.get();
+            return columnUses.bindSeparateText(binder);
         } finally {
             source = statementSource;
             areNationalLiteralsTyped = wereTyped;

@@ -12,12 +12,18 @@ import java.util.List;
  * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
  */
 public record BindEnvironment(
-        SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone, ZoneId literalTimeZone) {
+        SchemaCatalog catalog,
+        String databaseName,
+        List<String> searchPath,
+        ZoneId timeZone,
+        ZoneId literalTimeZone,
+        PolicyRoles roles) {
+    /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(catalog, databaseName, searchPath, timeZone, timeZone);
+        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT);
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone);
+        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles);
     }
 }

@@ -26,6 +26,11 @@ public final class Binder {
             SchemaHistory history) {
         BindContext context = new BindContext(environment, statement.source(), parameterTypes, history);
         Command command = bindCommand(context, statement.syntax());
+        if (context.hasUnreadRestrictedTarget()) {
+            context = new BindContext(environment, statement.source(), parameterTypes, history);
+            context.markRestrictedTargetAsUnread();
+            command = bindCommand(context, statement.syntax());
+        }
         List<SqlType> resolvedTypes = context.getParameters().getResolvedTypes();
         if (context.getParameters().isUsedWithoutType()) {
             return bindStatement(statement, environment, resolvedTypes, history);
@@ -44,7 +49,8 @@ public final class Binder {
                 context.getPastTables().listTables(),
                 Set.copyOf(context.getCascadedRelationIds()),
                 List.copyOf(context.getDefinitionPlans()),
-                List.copyOf(context.getListedColumns()));
+                List.copyOf(context.getListedColumns()),
+                context.getRelations().listUses());
     }
 
     /** Returns the tables whose indexes {@code command} names. */
@@ -100,6 +106,9 @@ public final class Binder {
             case SchemaSyntax.DropIndex drop -> new IndexBinder(context).bindDrop(drop);
             case SchemaSyntax.Comment comment -> CommentBinder.bindComment(context, comment);
             case SchemaSyntax.ObjectComment comment -> CommentBinder.bindObjectComment(context, comment);
+            case SchemaSyntax.CreatePolicy create -> new PolicyBinder(context).bindCreate(create);
+            case SchemaSyntax.AlterPolicy alter -> new PolicyBinder(context).bindAlter(alter);
+            case SchemaSyntax.DropPolicy drop -> new PolicyBinder(context).bindDrop(drop);
             case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);

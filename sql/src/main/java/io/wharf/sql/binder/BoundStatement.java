@@ -39,4 +39,5 @@ public record BoundStatement(
         List<PastTable> pastTables,
         Set<Long> cascadedRelationIds,
         List<Plan> definitionPlans,
-        List<ColumnDefinition> listedColumns) {}
+        List<ColumnDefinition> listedColumns,
+        RelationUses uses) {}

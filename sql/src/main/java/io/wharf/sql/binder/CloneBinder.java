@@ -40,7 +40,7 @@ final class CloneBinder {
 
     Command bindClone(SchemaSyntax.CloneTable clone) {
         TableDefinition source = clone.source() instanceof TableSyntax.PastTable past
-                ? context.getPastTables().resolveTable(past).getScannedDefinition()
+                ? resolvePastTable(past, "CLONE").getScannedDefinition()
                 : resolveCurrentTable((TableSyntax.NamedTable) clone.source());
         CreateBinder creator = new CreateBinder(context);
         TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
@@ -51,7 +51,7 @@ final class CloneBinder {
     }
 
     Command bindRestore(SchemaSyntax.RestoreTable restore) {
-        PastTable source = context.getPastTables().resolveTable(restore.source());
+        PastTable source = resolvePastTable(restore.source(), RESTORE_TAG);
         TableDefinition past = source.definition();
         RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
@@ -130,10 +130,17 @@ final class CloneBinder {
                 .collect(Collectors.toSet());
     }
 
+    private PastTable resolvePastTable(TableSyntax.PastTable syntax, String commandName) {
+        PastTable table = context.getPastTables().resolveTable(syntax);
+        new TablePolicies(context, table.definition()).requireAllRows(commandName);
+        return table;
+    }
+
     private TableDefinition resolveCurrentTable(TableSyntax.NamedTable syntax) {
         RelationDefinition relation = context.getRelations().resolveScanned(syntax.name());
         RelationResolver.checkUserSchema(relation.schemaName());
         DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+        new TablePolicies(context, (TableDefinition) relation).requireAllRows("CLONE");
         // SERIALIZABLE validates the source like any table that the statement reads.
         context.getScannedTableIds().add(relation.id());
         return (TableDefinition) relation;

@@ -97,7 +97,11 @@ final class CopyBinder {
         return new Command.CopyFrom(
                 columns,
                 bindOptions(names),
-                InsertBinder.createInsert(context, table, copy.columnNames(), BoundQuery.of(input, names)));
+                InsertBinder.createInsert(
+                        context,
+                        new WriteTarget(context, table, null).applyRowSecurity(),
+                        copy.columnNames(),
+                        BoundQuery.of(input, names)));
     }
 
     private CopyOptions bindOptions(List<String> columnNames) {

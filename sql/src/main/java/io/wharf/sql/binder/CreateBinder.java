@@ -267,6 +267,7 @@ final class CreateBinder {
     }
 
     Command bindCreateView(SchemaSyntax.CreateView create) {
+        context.markAsDefinitionOnly();
         context.getZonedLiterals().startRecording();
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
@@ -295,7 +296,8 @@ final class CreateBinder {
                 shape.columns(),
                 context.getZonedLiterals().finishRecording(create.querySql(), create.queryOffset()),
                 relations.getDependencies().listDependencies(),
-                replaced == null ? Map.of() : replaced.comments());
+                replaced == null ? Map.of() : replaced.comments(),
+                create.options());
         if (replaced == null) {
             return createRelation("CREATE VIEW", view, false);
         }

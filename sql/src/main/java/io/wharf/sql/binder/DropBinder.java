@@ -94,10 +94,11 @@ final class DropBinder {
     }
 
     Command bindDrop(SchemaSyntax.Drop drop) {
-        return new Command.ChangeSchema(
+        Command.ChangeSchema ddl = new Command.ChangeSchema(
                 "DROP " + drop.kind(),
                 drop.kind() == ObjectKind.SCHEMA ? dropSchemas(drop) : dropRelations(drop),
                 notices);
+        return drop.cascade() ? new PolicyBinder(context).dropDependentPolicies(ddl) : ddl;
     }
 
     private void reportMissing(SchemaSyntax.Drop drop, SqlState sqlState, String name) {

@@ -160,6 +160,7 @@ final class ExpressionBinder {
 
     /** Like {@link #referenceField}, but a view that is being created does not depend on {@code value}. */
     Expression copyField(Expression value, int offset) {
+        context.getColumnUses().recordReference(value);
         context.repeatExpression(value);
         return value instanceof Expression.Column column
                 ? context.recordOffset(

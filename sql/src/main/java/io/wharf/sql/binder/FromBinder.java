@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
@@ -11,6 +12,7 @@ import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.command.PastTable;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SetFunction;
 import io.wharf.sql.plan.Expression;
@@ -68,13 +70,11 @@ final class FromBinder {
         return switch (table) {
             case TableSyntax.NamedTable named -> bindNamedTable(named);
             case TableSyntax.PastTable past -> {
-                TableDefinition definition =
-                        context.getPastTables().resolveTable(past).getScannedDefinition();
-                yield nameRelation(
-                        past.name(),
-                        past.alias(),
-                        definition,
-                        BoundQuery.of(context.createScan(definition, false), List.of()));
+                PastTable resolved = context.getPastTables().resolveTable(past);
+                Plan.TableScan scan = context.createScan(resolved.getScannedDefinition(), false);
+                BoundQuery rows = readVisibleRows(resolved.definition(), scan, Privilege.SELECT);
+                context.getRelations().recordColumns(resolved.definition(), rows.outputs());
+                yield nameRelation(past.name(), past.alias(), scan.table(), rows);
             }
             case TableSyntax.DerivedTable derived -> {
                 BoundQuery query = QueryBinder.bindQuery(
@@ -129,19 +129,23 @@ final class FromBinder {
         RelationResolver relations = context.getRelations();
         RelationDefinition relation = relations.resolveTarget(name, SchemaSyntax.ObjectKind.TABLE);
         relations.recordReference(table, relation);
-        Plan lockedScan = context.getLockedScans().get(table);
+        Plan.TableScan lockedScan = context.getLockedScans().get(table);
         BoundQuery scan = switch (relation) {
-            case TableDefinition _ when lockedScan != null -> BoundQuery.of(lockedScan, List.of());
+            case TableDefinition _
+            when lockedScan != null ->
+                readVisibleRows(lockedScan.table(), lockedScan, Privilege.SELECT, Privilege.UPDATE);
             case TableDefinition definition ->
-                BoundQuery.of(
-                        SystemCatalog.isSystemSchema(definition.schemaName())
-                                ? context.createSystemScan(definition)
-                                : context.createScan(definition, false),
-                        List.of());
+                SystemCatalog.isSystemSchema(definition.schemaName())
+                        ? BoundQuery.of(context.createSystemScan(definition), List.of())
+                        : readVisibleRows(definition, context.createScan(definition, false), Privilege.SELECT);
             case SequenceDefinition sequence -> new SequenceBinder(context).bindScan(sequence);
             case ViewDefinition view -> relations.expandView(view);
         };
         return nameRelation(name, alias, relation, scan);
+    }
+
+    private BoundQuery readVisibleRows(TableDefinition table, Plan.TableScan scan, Privilege... commands) {
+        return BoundQuery.of(new TablePolicies(context, table).filterScan(scan, List.of(commands)), List.of());
     }
 
     private Source nameRelation(

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import com.google.common.collect.Streams;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -44,9 +45,17 @@ final class InsertBinder {
     /** Returns the plain insert of {@code rows} into the columns {@code columnNames} of {@code table}. */
     static Write createInsert(
             BindContext context, TableDefinition table, List<Identifier> columnNames, BoundQuery rows) {
-        InsertBinder binder = new InsertBinder(context, new WriteTarget(context, table, null), Scope.EMPTY);
+        return createInsert(context, new WriteTarget(context, table, null), columnNames, rows);
+    }
+
+    static Write createInsert(BindContext context, WriteTarget target, List<Identifier> columnNames, BoundQuery rows) {
+        InsertBinder binder = new InsertBinder(context, target, Scope.EMPTY);
+        target.setNewRowTest(row -> target.getPolicies().testNewRow(List.of(Privilege.INSERT), row));
         return WriteBinder.createWrite(
-                context, table, binder.insertRows(binder.completeRows(columnNames, rows), List.of()), plan -> plan);
+                context,
+                target.getTable(),
+                binder.insertRows(binder.completeRows(columnNames, rows), List.of()),
+                plan -> plan);
     }
 
     Operation bindInsert(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
@@ -91,6 +100,7 @@ final class InsertBinder {
 
     private Operation bindOperation(
             WriteSyntax.Insert insert, BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
+        target.setNewRowTest(row -> testNewRow(Privilege.INSERT, row));
         WriteSyntax.OnConflict onConflict = insert.onConflict();
         List<IndexDefinition> arbiters =
                 onConflict == null ? List.of() : new ConflictTargets(context, target).resolveArbiters(onConflict);
@@ -109,6 +119,28 @@ final class InsertBinder {
                 null,
                 false,
                 arbiters.stream().map(IndexDefinition::name).toList());
+    }
+
+    private Expression testNewRow(Privilege command, List<Expression> row) {
+        return target.getPolicies().testNewRow(target.listPolicyCommands(command), row);
+    }
+
+    /** Applies row security to each proposed row, and to each existing row with which one conflicts if the statement {@code updates}. */
+    private Plan testConflicts(
+            Plan join, Expression isNew, List<Expression> proposedRow, List<Expression> oldRow, boolean updates) {
+        Expression oldRowTest = updates
+                ? target.getPolicies().testExistingRow(target.listPolicyCommands(Privilege.UPDATE), oldRow)
+                : Expressions.TRUE;
+        List<Expression.When> insertion = List.of(new Expression.When(isNew, Expressions.TRUE));
+        target.setNewRowTest(row ->
+                updates ? WriteTarget.selectValue(insertion, testNewRow(Privilege.UPDATE, row)) : Expressions.TRUE);
+        return TablePolicies.addTest(
+                join,
+                WriteTarget.selectValue(
+                        List.of(new Expression.When(
+                                testNewRow(Privilege.INSERT, proposedRow),
+                                WriteTarget.selectValue(insertion, oldRowTest))),
+                        Expressions.FALSE));
     }
 
     /** Returns the proposed rows, with exactly the table's columns. */
@@ -211,8 +243,13 @@ final class InsertBinder {
         List<Integer> joinedKey = isByPrimaryKey ? table.primaryKey() : List.of();
         // An unconditional DO UPDATE fails on a repeated key in any order.
         boolean dependsOnOrder = onConflict.assignments().isEmpty() || onConflict.where() != null;
-        Plan join = joinConflicts(source, scan, arbiter, dependsOnOrder);
         Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
+        Plan join = testConflicts(
+                joinConflicts(source, scan, arbiter, dependsOnOrder),
+                isNew,
+                proposedRow,
+                oldRow,
+                !onConflict.assignments().isEmpty());
         // PostgreSQL checks a proposed row even if it conflicts. The test is true unless it raises an error.
         Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow));
         // PostgreSQL checks NOT NULL before it looks for a conflict, so a NULL in such a column always reaches the
@@ -232,6 +269,10 @@ final class InsertBinder {
         }
         if (!table.checks().isEmpty()) {
             errorTests.add(failsCheck);
+        }
+        if (target.getPolicies().isRestricted() && onConflict.assignments().isEmpty()) {
+            // A leakproof filter would remove the conflicting rows before the barrier tests them.
+            errorTests.add(new Expression.Not(testNewRow(Privilege.INSERT, proposedRow)));
         }
         List<Expression> mustInsert = Streams.concat(
                         Stream.of(isNew), errorTests.stream(), violations.values().stream())

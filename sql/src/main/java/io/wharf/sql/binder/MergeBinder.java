@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -69,12 +70,14 @@ final class MergeBinder {
                 .filter(index -> merge.clauses().get(index).action() != null)
                 .mapToObj(index -> bindAction(merge.clauses().get(index), conditions.get(index)))
                 .toList();
+        rows = applyPolicies(rows, actions, !returning.isEmpty());
         List<List<Expression>> insertedRows = listRows(actions, "INSERT");
         WriteKeys keys = KeyAnalysis.findMergeKeys(source.plan(), scan, condition, insertedRows);
         boolean joinsOnKey =
                 keys.keptByInserts() && keys.targetKeys().equals(KeyAnalysis.selectPrimaryKey(table, oldRow));
         // In another join, one source row may insert the primary key of a row that another one deletes.
-        boolean keepsKey = listRows(actions, "UPDATE").stream()
+        boolean keepsKey = !target.getPolicies().isRestricted()
+                && listRows(actions, "UPDATE").stream()
                         .allMatch(row -> KeyAnalysis.keepsPrimaryKey(table, oldRow, row, keys))
                 && ((joinsOnKey && !mayDeleteInsertedKey(condition, keys))
                         || listRows(actions, "DELETE").isEmpty()
@@ -110,6 +113,30 @@ final class MergeBinder {
                         && joinsOnKey
                         && Expressions.splitConjuncts(condition).size()
                                 == keys.sourceKeys().size());
+    }
+
+    /** Tests the old and the new row of each action against the policies of its command. */
+    private Plan applyPolicies(Plan rows, List<Action> actions, boolean returnsRows) {
+        TablePolicies policies = target.getPolicies();
+        target.setNewRowTest(row -> selectByAction(
+                actions,
+                action -> policies.testNewRow(
+                        switch (action.name()) {
+                            case "DELETE" -> List.of();
+                            case "UPDATE" -> List.of(Privilege.UPDATE, Privilege.SELECT);
+                            default ->
+                                returnsRows ? List.of(Privilege.INSERT, Privilege.SELECT) : List.of(Privilege.INSERT);
+                        },
+                        row),
+                Expressions.TRUE));
+        return TablePolicies.addTest(
+                rows,
+                selectByAction(
+                        actions,
+                        action -> action.name().equals("INSERT")
+                                ? Expressions.TRUE
+                                : policies.testExistingRow(List.of(Privilege.valueOf(action.name())), oldRow),
+                        Expressions.TRUE));
     }
 
     /** With further conditions than the key's equalities, a source row can be unmatched although the target has its key. */
@@ -180,7 +207,8 @@ final class MergeBinder {
         Plan.JoinKind kind = keepsSourceRows
                 ? (keepsTargetRows ? Plan.JoinKind.FULL : Plan.JoinKind.LEFT)
                 : (keepsTargetRows ? Plan.JoinKind.RIGHT : Plan.JoinKind.INNER);
-        return new Plan.Join(kind, left, scan, condition, false);
+        return new Plan.Join(
+                kind, left, target.getPolicies().filterScan(scan, List.of(Privilege.SELECT)), condition, false);
     }
 
     private List<Expression> bindClauseConditions(Map<MatchKind, Expression> matchTests) {

@@ -3,7 +3,10 @@ package io.wharf.sql.binder;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
@@ -12,12 +15,16 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemCatalog;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -34,7 +41,11 @@ final class RelationResolver {
     private final ViewDependencies dependencies = new ViewDependencies();
     private final ImmutableSetMultimap.Builder<Long, Long> viewSourceIds = ImmutableSetMultimap.builder();
     private @Nullable ViewDefinition expandedView;
+    private final Set<RelationUses.PolicySelection> policySelections = new HashSet<>();
+    private final Set<Long> accessedTableIds = new HashSet<>();
+    private final Set<RowPolicy.Condition> expandedConditions = new HashSet<>();
     private int scanCount;
+    private boolean hasFalliblePolicy;
     private Consumer<TableSyntax.NamedTable> referenceListener = _ -> {};
 
     RelationResolver(BindContext context, BindEnvironment environment) {
@@ -49,6 +60,65 @@ final class RelationResolver {
 
     ImmutableSetMultimap<Long, Long> getViewSourceIds() {
         return viewSourceIds.build();
+    }
+
+    RelationUses listUses() {
+        return new RelationUses(
+                context.getColumnUses().listColumnIds(),
+                Set.copyOf(policySelections),
+                Set.copyOf(accessedTableIds),
+                hasFalliblePolicy);
+    }
+
+    /** Returns the policies for the reader of the current text, or nothing if row security does not apply. */
+    Optional<List<RowPolicy>> selectPolicies(long tableId) {
+        accessedTableIds.add(tableId);
+        Map<AccessKey, AccessList> lists = environment.catalog().getAccessLists();
+        AccessList table = lists.get(new AccessKey.Relation(tableId));
+
+        if (table == null || !table.getRowSecurity().enabled() || context.isDefinitionOnly()) {
+            return Optional.empty();
+        }
+        // A view without a stored owner, such as a temporary one, reads as the user.
+        String viewOwnerId = Optional.ofNullable(expandedView)
+                .filter(view -> !view.readsAsInvoker())
+                .map(view -> lists.get(new AccessKey.Relation(view.id())))
+                .map(AccessList::owner)
+                .orElse(null);
+        Optional<List<RowPolicy>> policies = environment.roles().selectPolicies(table, viewOwnerId);
+        policySelections.add(new RelationUses.PolicySelection(table, viewOwnerId, policies));
+        return policies;
+    }
+
+    /** Runs {@code binder} on the text of {@code condition}, which reads its relations as a part of the enclosing view, if there is one. */
+    Expression expandCondition(RowPolicy.Condition condition, Supplier<Expression> binder) {
+        if (!expandedConditions.add(condition)) {
+            throw new WharfException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "infinite recursion detected in policy for relation \"%s\""
+                            .formatted(condition.table().writtenName()));
+        }
+        ViewDefinition enclosingView = expandedView;
+        expandedView = new ViewDefinition(
+                        getExpandedViewId(), "", "", List.of(), condition.sql(), condition.dependencies())
+                .withOptions(enclosingView == null ? Set.of() : enclosingView.options());
+        try {
+            Expression bound = context.bindStoredText(binder);
+            hasFalliblePolicy |= !Fallibility.isLeakproofGivenConstants(bound, new HashSet<>());
+            return bound;
+        } finally {
+            expandedView = enclosingView;
+            expandedConditions.remove(condition);
+        }
+    }
+
+    /** Records that the current text can refer to the {@code columns} of {@code relation}. */
+    void recordColumns(RelationDefinition relation, List<Expression> columns) {
+        context.getColumnUses().recordRow(getExpandedViewId(), relation, columns);
+    }
+
+    private long getExpandedViewId() {
+        return expandedView == null ? RelationUses.STATEMENT_ID : expandedView.id();
     }
 
     Set<String> getLiteralSchemaNames() {
@@ -228,6 +298,7 @@ final class RelationResolver {
     List<Field> nameColumns(QualifiedName name, RelationDefinition relation, BoundQuery columns) {
         context.getCollations().recordColumns(relation.columns(), columns.outputs());
         if (!SystemCatalog.isSystemSchema(relation.schemaName())) {
+            recordColumns(relation, columns.outputs());
             if (expandedView == null) {
                 dependencies.recordScan(name, relation, columns.outputs());
             } else {

@@ -35,6 +35,8 @@ final class UsingColumns {
             }
             context.getRelations().getDependencies().recordUse(left);
             context.getRelations().getDependencies().recordUse(right);
+            context.getColumnUses().recordReference(left);
+            context.getColumnUses().recordReference(right);
             SqlType type = coercions.selectCommonType(List.of(left, right), "JOIN/USING");
             equalities.add(new Comparisons(context).compareValues("=", left, right));
             List<Expression> sides = coercions.coerceAll(List.of(left, right), type, CastContext.IMPLICIT);

@@ -86,6 +86,15 @@ final class ViewDependencies {
         }
     }
 
+    void clearScans() {
+        scans.clear();
+    }
+
+    /** Returns the dependency on {@code table} of a text that sees {@code row} without a FROM item. */
+    ViewDefinition.Dependency describeRow(RelationDefinition table, List<Expression> row) {
+        return createDependency(List.of(new Scan(table.name(), table, row)));
+    }
+
     void recordUse(Expression column) {
         usedColumns.add(column);
     }

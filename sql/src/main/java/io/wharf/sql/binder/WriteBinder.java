@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.StatementSyntax;
@@ -48,9 +49,11 @@ final class WriteBinder {
         CommonTables commonTables = new CommonTables(context, syntax.with(), Scope.EMPTY);
         Scope scope = commonTables.getScope();
         WriteTarget target = new WriteTarget(
-                context,
-                context.getRelations().resolveWrittenTable(syntax.target().name()),
-                syntax.target().alias());
+                        context,
+                        context.getRelations()
+                                .resolveWrittenTable(syntax.target().name()),
+                        syntax.target().alias())
+                .applyRowSecurity();
         Operation operation = switch (syntax.operation()) {
             case WriteSyntax.Insert insert ->
                 new InsertBinder(context, target, scope).bindInsert(insert, syntax.returning());
@@ -67,7 +70,21 @@ final class WriteBinder {
                         true,
                         syntax.returning());
         };
+        recordUnreadTarget(context, target, syntax.operation());
         return createWrite(context, target.getTable(), operation, commonTables::attachTo);
+    }
+
+    /** MERGE, and ON CONFLICT with a target, always count as reads. */
+    private static void recordUnreadTarget(BindContext context, WriteTarget target, WriteSyntax.Operation operation) {
+        if (target.getPolicies().isRestricted()
+                && !target.isRead()
+                && !(operation instanceof WriteSyntax.Merge)
+                && !(operation instanceof WriteSyntax.Insert insert
+                        && insert.onConflict() != null
+                        && (!insert.onConflict().keys().isEmpty()
+                                || insert.onConflict().constraintName() != null))) {
+            context.markRestrictedTargetAsUnread();
+        }
     }
 
     static Write bindTemplate(BindContext context, StatementSyntax.WriteTemplate template) {
@@ -80,9 +97,10 @@ final class WriteBinder {
         context.recordAbsentRows();
         TableDefinition table =
                 context.getRelations().resolveWrittenTable(syntax.target().name());
-        Operation operation = new InsertBinder(
-                        context, new WriteTarget(context, table, syntax.target().alias()), Scope.EMPTY)
+        WriteTarget target = new WriteTarget(context, table, syntax.target().alias()).applyRowSecurity();
+        Operation operation = new InsertBinder(context, target, Scope.EMPTY)
                 .bindTemplate((WriteSyntax.Insert) syntax.operation(), syntax.returning());
+        recordUnreadTarget(context, target, syntax.operation());
         return createWrite(context, table, operation, plan -> plan);
     }
 
@@ -130,8 +148,12 @@ final class WriteBinder {
         Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(others.namespace()));
         Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(update.where(), "WHERE");
+        List<Privilege> commands = target.listPolicyCommands(deletes ? Privilege.DELETE : Privilege.UPDATE);
+        Plan visibleRows = target.getPolicies().filterScan(scan, commands);
+        target.setNewRowTest(row -> target.getPolicies().testNewRow(commands, row));
         Plan rows = SelectBinder.createFilter(
-                update.from().isEmpty() ? scan : FromBinder.createCrossJoin(scan, others.plan()), condition);
+                update.from().isEmpty() ? visibleRows : FromBinder.createCrossJoin(visibleRows, others.plan()),
+                condition);
         List<Expression> newRow = target.bindUpdatedRow(
                 update.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
         if (update.where() != null

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
+import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -50,7 +52,13 @@ final class WriteTarget {
     private final TableSyntax.@Nullable Alias alias;
     private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
 
+    private final List<Expression> namedValues = new ArrayList<>();
+    private TablePolicies policies;
+    private Function<List<Expression>, Expression> newRowTest = _ -> Expressions.TRUE;
+
+    /** Row security applies only after {@link #applyRowSecurity}, and so not to the writes that DDL and constraints cause. */
     WriteTarget(BindContext context, TableDefinition table, TableSyntax.@Nullable Alias alias) {
+        this.policies = TablePolicies.createExempt(context, table);
         this.context = context;
         this.table = table;
         this.alias = alias;
@@ -58,6 +66,31 @@ final class WriteTarget {
 
     TableDefinition getTable() {
         return table;
+    }
+
+    /** Makes this the target of a user's statement, and returns it. */
+    WriteTarget applyRowSecurity() {
+        policies = new TablePolicies(context, table);
+        return this;
+    }
+
+    TablePolicies getPolicies() {
+        return policies;
+    }
+
+    /** Returns the commands whose policies apply to a row that {@code command} changes. */
+    List<Privilege> listPolicyCommands(Privilege command) {
+        return context.hasUnreadRestrictedTarget() ? List.of(command) : List.of(command, Privilege.SELECT);
+    }
+
+    /** Sets the row security of new rows. {@code test} returns an expression that is true unless it raises an error. */
+    void setNewRowTest(Function<List<Expression>, Expression> test) {
+        newRowTest = test;
+    }
+
+    /** Returns whether the statement's text has referred to a column of this target. */
+    boolean isRead() {
+        return namedValues.stream().anyMatch(context.getColumnUses()::isReferenced);
     }
 
     static Expression getAddress(Plan.TableScan scan) {
@@ -70,14 +103,20 @@ final class WriteTarget {
 
     /** Returns the namespace in which the target's name stands for {@code row}. */
     Namespace nameRow(List<Expression> row) {
-        List<Field> fields = context.createFields(table, row);
+        List<Field> fields = createFields(row);
         return alias != null
                 ? Namespace.of(alias.name(), fields)
                 : Namespace.of(new Namespace.Relation(table.name(), table.schemaName(), fields, List.of()));
     }
 
     Namespace nameRow(String relationName, List<Expression> row) {
-        return Namespace.of(relationName, context.createFields(table, row));
+        return Namespace.of(relationName, createFields(row));
+    }
+
+    private List<Field> createFields(List<Expression> row) {
+        namedValues.addAll(row);
+        context.getRelations().recordColumns(table, row);
+        return context.createFields(table, row);
     }
 
     /** Returns the indexes of {@code columnNames}, or of all columns if it is empty. */
@@ -127,6 +166,7 @@ final class WriteTarget {
 
     /** Returns the row that has {@code values} in the columns {@code indexes}, and defaults in the others. */
     List<Expression> completeRow(List<Integer> indexes, IntFunction<Expression> values) {
+        context.getColumnUses().recordAssignments(table, Privilege.INSERT, indexes);
         Expression[] row = new Expression[table.columns().size()];
         for (int position = 0; position < indexes.size(); position++) {
             row[indexes.get(position)] = values.apply(position);
@@ -182,6 +222,7 @@ final class WriteTarget {
                                 + assignment.column().name() + "\"");
             }
             assigned.set(index);
+            context.getColumnUses().recordAssignments(table, Privilege.UPDATE, List.of(index));
             if (!(assignment.value() instanceof ExpressionSyntax.Default)) {
                 checkAssignable(index);
             }
@@ -255,16 +296,18 @@ final class WriteTarget {
                 projection.build(), fields.stream().map(Field::name).toList(), outputs);
     }
 
-    /** Makes the flag of each inserted row depend on the table's CHECK constraints. */
+    /** Makes the flag of each inserted row depend on the table's row security and CHECK constraints. */
     private RowChange addChecks(RowChange change) {
-        if (table.checks().isEmpty() || change.insertsRow().equals(Expressions.FALSE)) {
+        if ((table.checks().isEmpty() && !policies.isRestricted())
+                || change.insertsRow().equals(Expressions.FALSE)) {
             return change;
         }
         Projection projection = Projection.extendInput(context, change.input());
         List<Expression> row = Field.referenceSymbols(projection.addAll(change.newRow()));
-        Expression insertsRow = selectValue(
-                List.of(new Expression.When(change.insertsRow(), Checks.createTest(context, table, row))),
+        Expression test = selectValue(
+                List.of(new Expression.When(newRowTest.apply(row), Checks.createTest(context, table, row))),
                 Expressions.FALSE);
+        Expression insertsRow = selectValue(List.of(new Expression.When(change.insertsRow(), test)), Expressions.FALSE);
         return new RowChange(projection.build(), change.deletedAddress(), insertsRow, change.oldRow(), row);
     }
 

@@ -10,6 +10,7 @@ public sealed interface AccessCommand extends Command.Utility {
             @Nullable Boolean superuser,
             @Nullable Boolean canLogin,
             @Nullable Boolean canCreateDatabase,
+            @Nullable Boolean bypassesRowSecurity,
             boolean changesPassword,
             @Nullable String password) {
         /** Omits the password. */

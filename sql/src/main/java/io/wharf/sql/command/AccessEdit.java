@@ -1,5 +1,7 @@
 package io.wharf.sql.command;
 
+import io.wharf.data.RowPolicy;
+import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.SchemaSyntax;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,22 @@ public sealed interface AccessEdit extends Command {
     record SetRelationOwner(List<String> relationName, SchemaSyntax.ObjectKind kind, boolean ifExists, String ownerName)
             implements AccessEdit {}
 
+    /** A null flag stays as it is. */
+    record SetRowSecurity(
+            List<String> tableName,
+            boolean ifExists,
+            @Nullable Boolean enabled,
+            @Nullable Boolean forced) implements AccessEdit {}
+
+    /** Removes the policy {@code name}, and adds {@code replacement}, whose roles become {@code roleNames} unless that is empty. */
+    record ReplacePolicy(
+            String commandTag,
+            TableDefinition table,
+            String name,
+            @Nullable RowPolicy replacement,
+            List<String> roleNames)
+            implements AccessEdit {}
+
     record SetSchemaOwner(String schemaName, String ownerName) implements AccessEdit {}
 
     record ReassignOwned(List<String> roleNames, String ownerName) implements AccessEdit {}
@@ -49,6 +67,8 @@ public sealed interface AccessEdit extends Command {
             case ChangeSchemaPrivileges edit -> edit.change().getCommandTag();
             case ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
             case SetRelationOwner edit -> "ALTER " + edit.kind();
+            case SetRowSecurity _ -> "ALTER TABLE";
+            case ReplacePolicy edit -> edit.commandTag();
             case CreateOwnedSchema _ -> "CREATE SCHEMA";
             case SetSchemaOwner _ -> "ALTER SCHEMA";
             case ReassignOwned _ -> "REASSIGN OWNED";

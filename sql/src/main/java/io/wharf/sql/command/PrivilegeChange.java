@@ -5,9 +5,12 @@ import java.util.List;
 /**
  * A GRANT or REVOKE without its objects.
  *
- * @param privilegeNames in upper case; empty for ALL PRIVILEGES
+ * @param items empty for ALL PRIVILEGES on the whole object
  */
-public record PrivilegeChange(boolean grant, List<String> privilegeNames, List<String> granteeNames) {
+public record PrivilegeChange(boolean grant, List<Item> items, List<String> granteeNames) {
+    /** A privilege on {@code columnNames}, or on the whole object if there are none. */
+    public record Item(String name, List<String> columnNames) {}
+
     public String getCommandTag() {
         return grant ? "GRANT" : "REVOKE";
     }

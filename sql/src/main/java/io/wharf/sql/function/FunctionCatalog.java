@@ -27,16 +27,12 @@ public final class FunctionCatalog {
     public static final int SERIES_BLOCK_LENGTH = 256;
 
     /** Raises error 23514 with its argument as the message. SQL text cannot call it. */
-    public static final ScalarFunction CHECK_VIOLATION = new ScalarFunction(
-            "check violation",
-            List.of(SqlType.TEXT),
-            SqlType.BOOLEAN,
-            Volatility.IMMUTABLE,
-            true,
-            null,
-            (arguments, _) -> {
-                throw new WharfException(SqlState.CHECK_VIOLATION, String.valueOf(arguments[0]));
-            });
+    public static final ScalarFunction CHECK_VIOLATION =
+            defineViolation("check violation", SqlState.CHECK_VIOLATION, Volatility.IMMUTABLE);
+
+    /** As {@link #CHECK_VIOLATION}, for error 42501. It is not immutable, so that a policy that is always false fails only for a row. */
+    public static final ScalarFunction POLICY_VIOLATION =
+            defineViolation("policy violation", SqlState.INSUFFICIENT_PRIVILEGE, Volatility.STABLE);
 
     private static final Registry SCALARS = new Registry();
     private static final Registry AGGREGATES = new Registry();
@@ -228,5 +224,12 @@ public final class FunctionCatalog {
 
     private static String formatTypeName(SqlType type) {
         return type.elementType() == null ? type.kind().getDisplayName() : formatTypeName(type.elementType()) + "[]";
+    }
+
+    private static ScalarFunction defineViolation(String name, SqlState sqlState, Volatility volatility) {
+        return new ScalarFunction(
+                name, List.of(SqlType.TEXT), SqlType.BOOLEAN, volatility, true, null, (arguments, _) -> {
+                    throw new WharfException(sqlState, String.valueOf(arguments[0]));
+                });
     }
 }

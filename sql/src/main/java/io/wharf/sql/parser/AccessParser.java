@@ -8,6 +8,7 @@ import io.wharf.sql.command.PrivilegeChange;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements that change roles and privileges. */
@@ -16,7 +17,7 @@ final class AccessParser {
     private static final Set<String> UNSUPPORTED_OBJECT_KINDS =
             Keywords.splitWords("domain foreign language large parameter routine tablespace type");
     private static final Set<String> IMPLIED_ROLE_OPTIONS =
-            Set.of("inherit", "nocreaterole", "noreplication", "nobypassrls", "encrypted");
+            Set.of("inherit", "nocreaterole", "noreplication", "encrypted");
 
     private final TokenStream tokens;
 
@@ -67,6 +68,7 @@ final class AccessParser {
         Boolean superuser = null;
         Boolean canLogin = defaultCanLogin;
         Boolean canCreateDatabase = null;
+        Boolean bypassesRowSecurity = null;
         boolean changesPassword = false;
         String password = null;
         tokens.accept("with");
@@ -77,6 +79,7 @@ final class AccessParser {
                 case "superuser", "nosuperuser" -> superuser = enabled;
                 case "login", "nologin" -> canLogin = enabled;
                 case "createdb", "nocreatedb" -> canCreateDatabase = enabled;
+                case "bypassrls", "nobypassrls" -> bypassesRowSecurity = enabled;
                 case "password" -> {
                     changesPassword = true;
                     password = tokens.accept("null")
@@ -90,7 +93,8 @@ final class AccessParser {
                 }
             }
         }
-        return new AccessCommand.RoleOptions(superuser, canLogin, canCreateDatabase, changesPassword, password);
+        return new AccessCommand.RoleOptions(
+                superuser, canLogin, canCreateDatabase, bypassesRowSecurity, changesPassword, password);
     }
 
     private @Nullable Command parseOwnerChange() {
@@ -104,6 +108,10 @@ final class AccessParser {
             List<String> name = tokens.parseQualifiedName().parts();
             if (tokens.accept("owner", "to")) {
                 return new AccessEdit.SetRelationOwner(name, kind, ifExists, parseRoleName());
+            } else if (kind == SchemaSyntax.ObjectKind.TABLE
+                    && tokens.peek(tokens.isAt("no") ? 2 : 1).matches("row")
+                    && tokens.peek().matchesAny(Set.of("enable", "disable", "force", "no"))) {
+                return parseRowSecurity(name, ifExists);
             }
         } else if (tokens.accept("alter", "database")) {
             String name = tokens.parseName();
@@ -120,6 +128,24 @@ final class AccessParser {
         return null;
     }
 
+    private AccessEdit parseRowSecurity(List<String> tableName, boolean ifExists) {
+        Boolean enabled = null;
+        Boolean forced = null;
+        do {
+            if (tokens.isAt("enable") || tokens.isAt("disable")) {
+                enabled = tokens.next().matches("enable");
+            } else if (tokens.accept("force")) {
+                forced = true;
+            } else if (tokens.accept("no", "force")) {
+                forced = false;
+            } else {
+                throw tokens.createUnsupported("another action in an ALTER TABLE that changes row security");
+            }
+            List.of("row", "level", "security").forEach(tokens::expect);
+        } while (tokens.accept(","));
+        return new AccessEdit.SetRowSecurity(tableName, ifExists, enabled, forced);
+    }
+
     private AccessEdit parseDefaultPrivileges() {
         List<String> roleNames = List.of(AccessEdit.CURRENT_USER);
         List<String> schemaNames = parseOptionalSchemas();
@@ -129,7 +155,7 @@ final class AccessParser {
         }
         boolean grant = tokens.isAt("grant");
         tokens.expect(grant ? "grant" : "revoke");
-        List<String> names = parseGrantedNames();
+        List<PrivilegeChange.Item> names = parseGrantedNames();
         tokens.expect("on");
         tokens.rejectFeature(
                 "a default privilege on this kind of object", "functions", "routines", "types", "schemas", "large");
@@ -143,9 +169,12 @@ final class AccessParser {
     }
 
     private Command parseGrant(boolean grant) {
-        List<String> names = parseGrantedNames();
-        if (!names.isEmpty() && !tokens.isAt("on")) {
-            return new AccessCommand.ChangeMembership(grant, names, parseGrantees(grant));
+        List<PrivilegeChange.Item> names = parseGrantedNames();
+        if (!names.isEmpty()
+                && !tokens.isAt("on")
+                && names.stream().allMatch(item -> item.columnNames().isEmpty())) {
+            return new AccessCommand.ChangeMembership(
+                    grant, names.stream().map(PrivilegeChange.Item::name).toList(), parseGrantees(grant));
         }
         tokens.expect("on");
         boolean forAllSequences = tokens.accept("all", "sequences", "in", "schema");
@@ -176,24 +205,28 @@ final class AccessParser {
     }
 
     /** Returns the names of privileges or roles; none for ALL PRIVILEGES. */
-    private List<String> parseGrantedNames() {
+    private List<PrivilegeChange.Item> parseGrantedNames() {
         tokens.rejectFeature("the grant or admin option", "grant");
         if (tokens.peek(1).matches("option")) {
             throw tokens.createUnsupported("revoking an option of a membership");
         }
-        boolean allPrivileges = tokens.accept("all", "privileges") || tokens.accept("all");
-        List<String> names = allPrivileges ? List.of() : tokens.parseList(tokens::parseLabel);
-        tokens.rejectFeature("a privilege on columns", "(");
-        return names;
+        if (!tokens.accept("all", "privileges") && !tokens.accept("all")) {
+            return tokens.parseList(() -> new PrivilegeChange.Item(tokens.parseLabel(), parseColumnNames()));
+        }
+        List<String> columnNames = parseColumnNames();
+        return columnNames.isEmpty()
+                ? List.of()
+                : Stream.of("select", "insert", "update")
+                        .map(name -> new PrivilegeChange.Item(name, columnNames))
+                        .toList();
     }
 
-    private PrivilegeChange parseChange(boolean grant, List<String> privilegeNames) {
-        return new PrivilegeChange(
-                grant,
-                privilegeNames.stream()
-                        .map(name -> name.toUpperCase(Locale.ROOT))
-                        .toList(),
-                parseGrantees(grant));
+    private List<String> parseColumnNames() {
+        return tokens.isAt("(") ? tokens.parseParenthesizedList(tokens::parseName) : List.of();
+    }
+
+    private PrivilegeChange parseChange(boolean grant, List<PrivilegeChange.Item> items) {
+        return new PrivilegeChange(grant, items, parseGrantees(grant));
     }
 
     String parseRoleName() {

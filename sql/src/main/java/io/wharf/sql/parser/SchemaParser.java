@@ -1,8 +1,10 @@
 package io.wharf.sql.parser;
 
+import com.google.common.collect.Maps;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CommentKey;
+import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
@@ -36,6 +38,9 @@ final class SchemaParser {
     }
 
     StatementSyntax parseCreate() {
+        if (tokens.accept("policy")) {
+            return new PolicyParser(tokens, queries).parseCreate();
+        }
         if (tokens.accept("database")) {
             return new UtilityStatement(DatabaseOptions.parseCreateDatabase(tokens));
         }
@@ -96,13 +101,17 @@ final class SchemaParser {
 
     private StatementSyntax parseView(SchemaSyntax.NewRelation relation, boolean orReplace) {
         List<Identifier> columnNames = tokens.parseOptionalColumnNames();
-        tokens.rejectFeature("a view option", "with");
+        Set<ViewDefinition.Option> options = tokens.accept("with")
+                ? Set.copyOf(Maps.filterValues(
+                                new PolicyParser(tokens, queries).parseViewOptions(true), Boolean::booleanValue)
+                        .keySet())
+                : Set.of();
         tokens.expect("as");
         int offset = tokens.getOffset();
         QuerySyntax query = queries.parseQuery();
         tokens.rejectFeature("WITH CHECK OPTION", "with");
         return new SchemaSyntax.CreateView(
-                relation, orReplace, columnNames, query, tokens.getTextSince(offset), offset);
+                relation, orReplace, columnNames, query, tokens.getTextSince(offset), offset, options);
     }
 
     private StatementSyntax parseTable(SchemaSyntax.NewRelation relation) {
@@ -154,6 +163,9 @@ final class SchemaParser {
     }
 
     StatementSyntax parseDrop() {
+        if (tokens.accept("policy")) {
+            return new PolicyParser(tokens, queries).parseDrop();
+        }
         if (tokens.accept("database")) {
             boolean ifExists = tokens.accept("if", "exists");
             String name = tokens.parseName();
@@ -190,6 +202,9 @@ final class SchemaParser {
     }
 
     StatementSyntax parseAlter() {
+        if (tokens.accept("policy")) {
+            return new PolicyParser(tokens, queries).parseAlter();
+        }
         if (tokens.accept("database")) {
             return new UtilityStatement(parseDatabaseSetting(tokens.parseName()));
         }
@@ -199,6 +214,14 @@ final class SchemaParser {
         ObjectKind kind = parseRelationKind("ALTER");
         boolean ifExists = tokens.accept("if", "exists");
         QualifiedName name = queries.getFromParser().parseTableName();
+        if (kind == ObjectKind.VIEW && (tokens.isAt("set", "(") || tokens.isAt("reset", "("))) {
+            return new SchemaSyntax.Alter(
+                    kind,
+                    name,
+                    ifExists,
+                    List.of(new SchemaSyntax.SetViewOptions(new PolicyParser(tokens, queries)
+                            .parseViewOptions(tokens.next().matches("set")))));
+        }
         return new SchemaSyntax.Alter(
                 kind,
                 name,

@@ -2,6 +2,7 @@ package io.wharf.sql.system;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,12 @@ public interface ClusterInformation {
     Ownership getSchemaOwnership(String schemaName);
 
     Ownership getRelationOwnership(RelationDefinition relation);
+
+    /** Returns the grants on one column in PostgreSQL's text form. */
+    List<String> listColumnGrants(RelationDefinition relation, int columnId);
+
+    /** Returns the rows of {@code pg_policy}, whose conditions name relations as {@code searchPath} requires. */
+    List<Map<String, Object>> listPolicies(SchemaCatalog catalog, List<String> searchPath);
 
     /** Returns the size of the table's files and in-memory rows. */
     long getTableSizeBytes(TableDefinition table);

@@ -1,5 +1,7 @@
 package io.wharf.sql.system;
 
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,7 +60,37 @@ final class SchemaRows {
                         relations.getSequences().stream(),
                         oids.getRelations().stream().filter(relation -> !(relation instanceof SequenceDefinition)))
                 .filter(relation -> isListed(relation.schemaName()))
-                .forEach(this::addRelation);
+                .forEach(relation -> {
+                    int classCount = listRows("pg_class").size();
+                    int attributeCount = listRows("pg_attribute").size();
+                    addRelation(relation);
+                    addSecurityColumns(relation, listRows("pg_class").get(classCount), attributeCount);
+                });
+    }
+
+    private void addSecurityColumns(
+            RelationDefinition relation, Map<String, Object> classRow, int firstAttributeIndex) {
+        if (relation instanceof ViewDefinition view && !view.options().isEmpty()) {
+            classRow.put(
+                    "reloptions",
+                    view.options().stream()
+                            .sorted()
+                            .map(option -> option.name().toLowerCase(Locale.ROOT) + "=true")
+                            .toList());
+        }
+        AccessList list = catalog.getAccessLists().get(new AccessKey.Relation(relation.id()));
+        if (list == null || !list.hasRowOrColumnRules()) {
+            return;
+        }
+        classRow.put("relrowsecurity", list.getRowSecurity().enabled());
+        classRow.put("relforcerowsecurity", list.getRowSecurity().forced());
+        for (int index = 0; index < relation.columns().size(); index++) {
+            List<String> grants = cluster.listColumnGrants(
+                    relation, relation.columns().get(index).id());
+            if (!grants.isEmpty()) {
+                listRows("pg_attribute").get(firstAttributeIndex + index).put("attacl", grants);
+            }
+        }
     }
 
     /** The temporary schemas of other sessions are not listed. */

@@ -86,6 +86,7 @@ public final class SystemRows {
                                 .buildOrThrow())
                         .toList();
             }
+            case "pg_policy" -> cluster.listPolicies(catalog, searchPath);
             case "pg_proc" ->
                 Procedures.getProceduresByOid().entrySet().stream()
                         .map(entry -> describeProcedure(entry.getKey(), entry.getValue()))

@@ -86,10 +86,16 @@ PREPARE has_table_privilege (text, oid, text) AS SELECT wharf_has_class_privileg
 PREPARE has_table_privilege (oid, text) AS SELECT has_table_privilege(current_user, $1, $2);
 PREPARE has_sequence_privilege (text, oid, text) AS SELECT wharf_has_class_privilege($1, $2, 'sequence', $3);
 PREPARE has_sequence_privilege (oid, text) AS SELECT has_sequence_privilege(current_user, $1, $2);
-PREPARE has_any_column_privilege (text, oid, text) AS SELECT wharf_has_class_privilege($1, $2, 'column', $3);
+-- The column number 0 stands for any column.
+PREPARE wharf_has_column_privilege (text, oid, int, text) AS
+SELECT wharf_has_class_privilege($1, $2, 'column', $4) OR EXISTS (
+    SELECT 1 FROM wharf_effective_column_grants
+    WHERE role_oid IN (wharf_get_grantee($1), 0::oid) AND object_oid = $2 AND $3 IN (0, column_number)
+      AND privilege_type = ANY (wharf_parse_privileges('column', $4)));
+PREPARE has_any_column_privilege (text, oid, text) AS SELECT wharf_has_column_privilege($1, $2, 0, $3);
 PREPARE has_any_column_privilege (oid, text) AS SELECT has_any_column_privilege(current_user, $1, $2);
 PREPARE has_column_privilege (text, oid, text, text) AS
-SELECT CASE WHEN wharf_get_column($2, $3) > 0 THEN has_any_column_privilege($1, $2, $4) END;
+SELECT CASE WHEN wharf_get_column($2, $3) > 0 THEN wharf_has_column_privilege($1, $2, wharf_get_column($2, $3), $4) END;
 PREPARE has_column_privilege (oid, text, text) AS SELECT has_column_privilege(current_user, $1, $2, $3);
 PREPARE has_schema_privilege (text, text, text) AS
 SELECT wharf_has_privilege(wharf_get_grantee($1), 'schema', wharf_get_schema($2), wharf_parse_privileges('schema', $3));

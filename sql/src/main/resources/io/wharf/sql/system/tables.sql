@@ -91,6 +91,7 @@ CREATE TABLE wharf_privileges (
 CREATE TABLE wharf_all_privileges (
     object_type text, object_oid oid, schema_name name, object_name name, owner_name name, grantee name,
     privilege_type text);
+CREATE TABLE wharf_column_grants (object_oid oid, column_number int, column_name name, grantee name, privilege_type text);
 CREATE TABLE pg_stat_activity (
     datname name, pid int, usename name, application_name text, backend_start timestamptz, xact_start timestamptz,
     query_start timestamptz, state text, query text, backend_type text DEFAULT 'client backend', changed_rows bigint);

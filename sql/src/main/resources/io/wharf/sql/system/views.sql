@@ -66,6 +66,20 @@ UNION ALL
 SELECT 0::oid, 'table', c.oid, 'SELECT', false FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE nspname IN ('pg_catalog', 'information_schema');
 
+CREATE VIEW wharf_effective_column_grants AS
+SELECT coalesce(member, 0::oid) AS role_oid, object_oid, column_number, privilege_type
+FROM wharf_column_grants LEFT JOIN pg_roles r ON rolname = grantee LEFT JOIN wharf_effective_roles ON roleid = r.oid
+WHERE member IS NOT NULL OR grantee = 'PUBLIC';
+
+CREATE VIEW pg_policies AS
+SELECT nspname AS schemaname, relname AS tablename, polname AS policyname,
+       CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive,
+       CASE WHEN polroles = '{0}' THEN '{public}'::name[]
+            ELSE ARRAY(SELECT rolname FROM pg_roles r WHERE r.oid = ANY (polroles) ORDER BY 1) END AS roles,
+       CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END AS cmd,
+       polqual AS qual, polwithcheck AS with_check
+FROM pg_policy JOIN pg_class c ON c.oid = polrelid JOIN pg_namespace n ON n.oid = relnamespace;
+
 CREATE VIEW information_schema.table_privileges AS
 SELECT owner_name AS grantor, grantee, current_database() AS table_catalog, schema_name AS table_schema,
        object_name AS table_name, privilege_type::varchar,

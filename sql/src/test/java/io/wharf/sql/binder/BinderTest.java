@@ -90,8 +90,8 @@ class BinderTest {
         List<CheckConstraint> checks = List.of(new CheckConstraint("c", "z >= " + literal, List.of(1)));
         catalog.putRelation(new TableDefinition(
                 1, "public", "stored", columns, List.of(), 2, checks, List.of(), null, List.of(), Map.of()));
-        catalog.putRelation(new ViewDefinition(
-                2, "public", "stored_view", columns, "SELECT timestamptz " + literal, List.of(), Map.of()));
+        catalog.putRelation(
+                new ViewDefinition(2, "public", "stored_view", columns, "SELECT timestamptz " + literal, List.of()));
     }
 
     @ParameterizedTest

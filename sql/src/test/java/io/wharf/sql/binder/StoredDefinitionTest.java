@@ -66,8 +66,7 @@ class StoredDefinitionTest {
                 "v",
                 view.columns(),
                 "SELECT greatest(document, '1') FROM t",
-                view.dependencies(),
-                Map.of()));
+                view.dependencies()));
 
         Command.ChangeSchema command = (Command.ChangeSchema)
                 catalog.bindStatement("ALTER TABLE t " + action).command();

@@ -34,7 +34,7 @@ final class TestCatalog implements SchemaCatalog {
     /** Stores a view without binding {@code querySql}, as an earlier version may have stored it. */
     void storeView(String name, String querySql) {
         long id = relations.size();
-        relations.put(id, new ViewDefinition(id, "public", name, List.of(), querySql, List.of(), Map.of()));
+        relations.put(id, new ViewDefinition(id, "public", name, List.of(), querySql, List.of()));
     }
 
     void putRelation(RelationDefinition relation) {

@@ -4,9 +4,13 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.ColumnGrant;
 import io.wharf.data.Privilege;
+import io.wharf.data.RowPolicy;
+import io.wharf.data.RowSecurity;
 import io.wharf.table.proto.AccessKeyRecord;
 import io.wharf.table.proto.AccessListRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,6 +72,17 @@ public final class AccessEncoding {
                         .setGrantee(grantee)
                         .addAllPrivileges(encodePrivileges(privileges))
                         .addAllHiddenColumnIds(new TreeSet<>(accessList.getHiddenColumnIds(grantee))));
+        accessList.getColumnGrants().stream()
+                .sorted(Comparator.comparing(ColumnGrant::grantee)
+                        .thenComparing(ColumnGrant::privilege)
+                        .thenComparingInt(ColumnGrant::columnId))
+                .forEach(grant -> builder.addColumnGrantsBuilder()
+                        .setGrantee(grant.grantee())
+                        .setPrivilege(grant.privilege().name())
+                        .setColumnId(grant.columnId()));
+        RowSecurity security = accessList.getRowSecurity();
+        builder.setRowSecurityEnabled(security.enabled()).setRowSecurityForced(security.forced());
+        security.policies().forEach(policy -> builder.addPolicies(encodePolicy(policy)));
         return builder.build();
     }
 
@@ -84,7 +99,20 @@ public final class AccessEncoding {
                 stored.hasOwner() ? stored.getOwner() : null,
                 privileges,
                 hiddenColumnIds,
-                decodePrivileges(stored.getRevokedOwnerPrivilegesList()));
+                decodePrivileges(stored.getRevokedOwnerPrivilegesList()),
+                new AccessList.Details(
+                        new RowSecurity(
+                                stored.getRowSecurityEnabled(),
+                                stored.getRowSecurityForced(),
+                                stored.getPoliciesList().stream()
+                                        .map(AccessEncoding::decodePolicy)
+                                        .toList()),
+                        stored.getColumnGrantsList().stream()
+                                .map(grant -> new ColumnGrant(
+                                        grant.getGrantee(),
+                                        Privilege.valueOf(grant.getPrivilege()),
+                                        grant.getColumnId()))
+                                .collect(Collectors.toUnmodifiableSet())));
     }
 
     private static List<String> encodePrivileges(Set<Privilege> privileges) {
@@ -93,5 +121,45 @@ public final class AccessEncoding {
 
     private static Set<Privilege> decodePrivileges(List<String> names) {
         return names.stream().map(Privilege::valueOf).collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static AccessListRecord.Policy encodePolicy(RowPolicy policy) {
+        AccessListRecord.Policy.Builder builder = AccessListRecord.Policy.newBuilder()
+                .setName(policy.name())
+                .setPermissive(policy.permissive())
+                .addAllRoleIds(new TreeSet<>(policy.roleIds()));
+        Optional.ofNullable(policy.command()).map(Privilege::name).ifPresent(builder::setCommand);
+        Optional.ofNullable(policy.using()).map(AccessEncoding::encodeCondition).ifPresent(builder::setUsing);
+        Optional.ofNullable(policy.check()).map(AccessEncoding::encodeCondition).ifPresent(builder::setCheck);
+        return builder.build();
+    }
+
+    private static RowPolicy decodePolicy(AccessListRecord.Policy policy) {
+        return new RowPolicy(
+                policy.getName(),
+                policy.getPermissive(),
+                policy.hasCommand() ? Privilege.valueOf(policy.getCommand()) : null,
+                Set.copyOf(policy.getRoleIdsList()),
+                policy.hasUsing() ? decodeCondition(policy.getUsing()) : null,
+                policy.hasCheck() ? decodeCondition(policy.getCheck()) : null);
+    }
+
+    private static AccessListRecord.Condition encodeCondition(RowPolicy.Condition condition) {
+        return AccessListRecord.Condition.newBuilder()
+                .setSql(condition.sql())
+                .setTable(DefinitionEncoding.encodeDependency(condition.table()))
+                .addAllDependencies(condition.dependencies().stream()
+                        .map(DefinitionEncoding::encodeDependency)
+                        .toList())
+                .build();
+    }
+
+    private static RowPolicy.Condition decodeCondition(AccessListRecord.Condition condition) {
+        return new RowPolicy.Condition(
+                condition.getSql(),
+                DefinitionEncoding.decodeDependency(condition.getTable()),
+                condition.getDependenciesList().stream()
+                        .map(DefinitionEncoding::decodeDependency)
+                        .toList());
     }
 }

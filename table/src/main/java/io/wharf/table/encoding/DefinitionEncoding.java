@@ -70,6 +70,8 @@ public final class DefinitionEncoding {
             case ViewDefinition view ->
                 builder.getViewBuilder()
                         .setQuerySql(view.querySql())
+                        .addAllOptions(
+                                view.options().stream().map(Enum::name).sorted().toList())
                         .addAllDependencies(view.dependencies().stream()
                                 .map(DefinitionEncoding::encodeDependency)
                                 .toList());
@@ -115,7 +117,10 @@ public final class DefinitionEncoding {
                 view.getDependenciesList().stream()
                         .map(DefinitionEncoding::decodeDependency)
                         .toList(),
-                Map.copyOf(relation.getCommentsMap()));
+                Map.copyOf(relation.getCommentsMap()),
+                view.getOptionsList().stream()
+                        .map(ViewDefinition.Option::valueOf)
+                        .collect(Collectors.toUnmodifiableSet()));
     }
 
     private static void encodeTable(TableDefinition table, RelationRecord.Table.Builder builder) {
@@ -195,7 +200,7 @@ public final class DefinitionEncoding {
                 identity.hasSequenceName() ? identity.getSequenceName() : null);
     }
 
-    private static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {
+    static RelationRecord.Dependency encodeDependency(ViewDefinition.Dependency dependency) {
         RelationRecord.Dependency.Builder builder = RelationRecord.Dependency.newBuilder()
                 .setWrittenName(dependency.writtenName())
                 .setRelationId(dependency.relationId());
@@ -208,7 +213,7 @@ public final class DefinitionEncoding {
         return builder.build();
     }
 
-    private static ViewDefinition.Dependency decodeDependency(RelationRecord.Dependency dependency) {
+    static ViewDefinition.Dependency decodeDependency(RelationRecord.Dependency dependency) {
         return new ViewDefinition.Dependency(
                 dependency.getWrittenName(),
                 dependency.getRelationId(),

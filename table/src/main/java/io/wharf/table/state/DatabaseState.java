@@ -277,10 +277,15 @@ public final class DatabaseState implements DatabaseSnapshot {
     public DatabaseState applySchemaChanges(List<SchemaChange> changes) {
         DatabaseState state = this;
         for (SchemaChange change : changes) {
-            state = state.withCatalog(state.catalog.applyChange(change)).applyToTables(change);
+            PersistentCatalog changed = state.catalog.applyChange(change);
+            if (change instanceof SchemaChange.AlterRelation) {
+                changed.checkPolicyDependencies(state.catalog);
+            }
+            state = state.withCatalog(changed).applyToTables(change);
         }
         if (changes.stream().anyMatch(SchemaChange.DropRelation.class::isInstance)) {
             state.catalog.checkViewDependencies();
+            state.catalog.checkPolicyDependencies(state.catalog);
         }
         return state;
     }

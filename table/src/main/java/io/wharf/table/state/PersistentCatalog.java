@@ -7,6 +7,7 @@ import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.CommentKey;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -163,6 +164,20 @@ public final class PersistentCatalog implements SchemaCatalog {
                 throw new WharfException(
                         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                         "cannot drop a relation because view \"%s\" depends on it".formatted(view.name()));
+            }
+        }
+    }
+
+    /** Throws if a policy refers to a relation or a column that {@code previous} has, and that is now absent or has another type. */
+    void checkPolicyDependencies(SchemaCatalog previous) {
+        for (AccessList list : accessLists.values()) {
+            for (RowPolicy policy : list.getRowSecurity().policies()) {
+                if (policy.losesDependency(previous, this::findRelation)) {
+                    throw new WharfException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop or alter a relation or column because policy \"%s\" depends on it"
+                                    .formatted(policy.name()));
+                }
             }
         }
     }

@@ -1,6 +1,9 @@
 package io.wharf.table.write;
 
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.InternalChars;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -42,6 +45,18 @@ final class ConstraintChecks {
         }
         if (failingColumn != null) {
             throw TableErrors.createNotNullViolation(table, failingColumn, rows, failingRow);
+        }
+    }
+
+    /** Throws 55000 if a release that {@code format} admits would misread a value of {@code rows}. */
+    static void checkClusterFormat(RowBatch rows, ClusterFormat format) {
+        if (!format.allowsFeature(FormatFeature.NON_ASCII_INTERNAL_CHARS)
+                && rows.columns().stream()
+                        .filter(column -> InternalChars.isBaseTypeOf(column.getType()))
+                        .anyMatch(column -> IntStream.range(0, rows.rowCount())
+                                .mapToObj(column::getValue)
+                                .anyMatch(InternalChars::containsHighByte))) {
+            format.requireFeature(FormatFeature.NON_ASCII_INTERNAL_CHARS);
         }
     }
 

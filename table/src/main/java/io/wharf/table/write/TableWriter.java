@@ -126,6 +126,7 @@ public final class TableWriter implements AutoCloseable {
     public BitSet appendRows(RowBatch rows) {
         ConstraintChecks.checkNotNull(original.getDefinition(), rows);
         ParquetFiles.checkWritable(rows);
+        ConstraintChecks.checkClusterFormat(rows, storage.getClusterFormat());
         if (policy == RepeatedKeyPolicy.SKIP && !arbiters.isEmpty()) {
             return appendRowsWithNewKeys(rows);
         }

@@ -39,6 +39,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.ConsPStack;
 import org.pcollections.HashTreePMap;
@@ -420,7 +421,13 @@ public final class Workspace {
                 }
                 case SchemaChange.DropRelation drop -> relationIds.add(drop.relationId());
                 case SchemaChange.ReplaceAccessList replace
-                when replace.key() instanceof AccessKey.Relation relation -> relationIds.add(relation.relationId());
+                when replace.key() instanceof AccessKey.Relation relation -> {
+                    relationIds.add(relation.relationId());
+                    Stream.ofNullable(replace.replacement())
+                            .flatMap(list -> list.getRowSecurity().policies().stream())
+                            .flatMap(policy -> policy.listDependencies().stream())
+                            .forEach(dependency -> relationIds.add(dependency.relationId()));
+                }
                 default -> {}
             }
         }

@@ -1,0 +1,46 @@
+package io.wharf.engine.session;
+
+import io.wharf.common.FormatFeature;
+import io.wharf.data.AccessList;
+import io.wharf.data.InternalChars;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.ViewDefinition;
+import io.wharf.table.encoding.SequenceEncoding;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the stored formats that a schema change needs. */
+final class SchemaFeatures {
+    private SchemaFeatures() {}
+
+    static Set<FormatFeature> listRequiredFeatures(List<SchemaChange> changes) {
+        Set<FormatFeature> features = EnumSet.noneOf(FormatFeature.class);
+        for (SchemaChange change : changes) {
+            if (SequenceEncoding.usesSequences(change)) {
+                features.add(FormatFeature.SEQUENCES);
+            }
+            switch (change) {
+                case SchemaChange.SetComment _ -> features.add(FormatFeature.OBJECT_COMMENTS);
+                case SchemaChange.CreateRelation(RelationDefinition relation) -> addFeatures(relation, features);
+                case SchemaChange.AlterRelation(RelationDefinition relation) -> addFeatures(relation, features);
+                case SchemaChange.ReplaceAccessList(var _, var _, AccessList list)
+                when list != null && list.hasRowOrColumnRules() -> features.add(FormatFeature.ROW_SECURITY);
+                default -> {}
+            }
+        }
+        return features;
+    }
+
+    private static void addFeatures(RelationDefinition relation, Set<FormatFeature> features) {
+        if (relation instanceof ViewDefinition view && !view.options().isEmpty()) {
+            features.add(FormatFeature.ROW_SECURITY);
+        }
+        if (relation.columns().stream()
+                .anyMatch(column -> InternalChars.isBaseTypeOf(column.type())
+                        && InternalChars.containsHighByte(column.parseMissingValue()))) {
+            features.add(FormatFeature.NON_ASCII_INTERNAL_CHARS);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.AccessList;
+import io.wharf.data.RowPolicy;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The roles of one statement, as far as they select the policies of row security. */
+public interface PolicyRoles {
+    /** For text that is bound only to be inspected, and never runs. */
+    PolicyRoles EXEMPT = (_, _) -> Optional.empty();
+
+    /**
+     * Returns the policies of {@code table} whose roles include a reader, or nothing if row security does not apply to that reader.
+     *
+     * @param viewOwnerId the reader; null for the statement's user
+     */
+    Optional<List<RowPolicy>> selectPolicies(AccessList table, @Nullable String viewOwnerId);
+}

@@ -1,0 +1,50 @@
+package io.wharf.sql.binder;
+
+import io.wharf.data.AccessList;
+import io.wharf.data.Privilege;
+import io.wharf.data.RowPolicy;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns and the row security on which a bound statement depends.
+ *
+ * @param columnIds has no entry for a relation that is used as a whole, such as the source of a clone
+ * @param tableIds the tables that are read or written, whether or not they have row security
+ * @param hasFalliblePolicy whether the error of a policy can show a value of a hidden row
+ */
+public record RelationUses(
+        Map<Use, Set<Integer>> columnIds,
+        Set<PolicySelection> policySelections,
+        Set<Long> tableIds,
+        boolean hasFalliblePolicy) {
+    /** In place of the id of a view, it stands for the statement's own text, and for the policies that apply to its user. */
+    public static final long STATEMENT_ID = 0;
+
+    /** The text of {@code viewId} needs {@code privilege} on columns of {@code relationId}. */
+    public record Use(long viewId, long relationId, Privilege privilege) {}
+
+    /** The arguments and the result of a call of {@link PolicyRoles#selectPolicies}. */
+    public record PolicySelection(
+            AccessList table, @Nullable String viewOwnerId, Optional<List<RowPolicy>> policies) {}
+
+    /** Returns whether {@code roles} would get the same policies. */
+    public boolean isValidFor(PolicyRoles roles) {
+        for (PolicySelection selection : policySelections) {
+            if (!roles.selectPolicies(selection.table(), selection.viewOwnerId())
+                    .equals(selection.policies())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public boolean hidesRows() {
+        return !policySelections.isEmpty()
+                && policySelections.stream()
+                        .anyMatch(selection -> selection.policies().isPresent());
+    }
+}
