@@ -131,6 +131,7 @@ public final class DataBucket {
     /** Of concurrent calls with different buckets, only the winner's keeps its claim. */
     private void writeAttachment(Connection configured) {
         configured.probe().run();
+        checkNoForeignClaim(configured);
         writeClaim(configured);
         Attachment absent = new Attachment("");
         Attachment proposed = new Attachment(configured.location());
@@ -139,6 +140,16 @@ public final class DataBucket {
                         ATTACHMENT_KEY, Attachment.class, absent, stored -> stored.equals(absent) ? proposed : stored)
                 .equals(proposed)) {
             configured.store().deleteObject(CLAIM_KEY);
+        }
+    }
+
+    /** A copy of the storage disks from before the attachment has the same cluster id, and therefore the same keys in the bucket. */
+    private static void checkNoForeignClaim(Connection configured) {
+        Optional<Claim> claim = new JsonObjects(configured.store()).readValue(CLAIM_KEY, Claim.class);
+        if (claim.isPresent() && Collections.disjoint(claim.get().storageAddresses(), configured.storageAddresses())) {
+            throw createStateError(
+                    "%s belongs to a copy of this cluster on the storage nodes %s; choose another storage.data_s3.key_prefix"
+                            .formatted(configured.location(), claim.get().storageAddresses()));
         }
     }
 

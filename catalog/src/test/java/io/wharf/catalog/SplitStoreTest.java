@@ -141,6 +141,27 @@ class SplitStoreTest {
     }
 
     @Test
+    void refusesToAttachACopyToTheBucketOfItsOriginal() {
+        store.bucket().registerReader(createCluster(ClusterFormat.LATEST_VERSION));
+        store.putObject(FILE_KEY, CONTENT);
+        ObjectStore copiedLogStore = new InMemoryObjectStore();
+        logStore.listAllObjects("")
+                .forEach(object -> copiedLogStore.putObject(
+                        object.key(),
+                        logStore.getObject(object.key()).orElseThrow().content()));
+        SplitStore copy = new SplitStore(
+                copiedLogStore,
+                new DataBucket(
+                        copiedLogStore, new DataBucket.Connection(bucket, "s3://data/", List.of("x:1"), () -> {})));
+        assertThat(DataMover.moveData(store).getCount()).isOne();
+
+        assertThatThrownBy(() -> DataMover.moveData(copy)).hasMessageContaining("another storage.data_s3.key_prefix");
+
+        copy.deleteObject(FILE_KEY);
+        assertThat(createStore(bucket, "a:1").getObject(FILE_KEY)).isPresent();
+    }
+
+    @Test
     void movesNothingThatARunningNodeCouldNotRead() {
         NodeRecord node = createCluster(ClusterFormat.INITIAL_VERSION);
         assertThatThrownBy(() -> DataMover.moveData(store)).hasMessageContaining("finalize-upgrade");
