@@ -26,6 +26,8 @@ TABLE all_lines ORDER BY 1;
 TABLE payloads ORDER BY 1;
 TABLE sales.revenue ORDER BY 1;
 TABLE sales.named_customers ORDER BY 1;
+TABLE carrier_lines;
+TABLE distinct_carriers;
 
 -- Each sequence continues after the restored rows.
 BEGIN;

@@ -40,6 +40,13 @@ SELECT public."Order Lines".id, payload, 'line_details'::regclass::text AS sourc
 ALTER TABLE "Order Lines" ADD COLUMN added int DEFAULT 7;
 ALTER TABLE "Order Lines" RENAME COLUMN payload TO content;
 ALTER VIEW line_details RENAME TO lines;
+CREATE TABLE carriers (id int PRIMARY KEY, title text, settings json);
+INSERT INTO carriers VALUES (1, 'Rail', '{}');
+CREATE VIEW carrier_lines AS
+SELECT c.*, count(customer_id) FROM carriers AS c (code) LEFT JOIN "Order Lines" ON customer_id = code GROUP BY code;
+CREATE VIEW distinct_carriers AS SELECT * FROM carriers GROUP BY id;
+ALTER TABLE carriers RENAME title TO name;
+ALTER TABLE carriers ADD customer_id int;
 COMMENT ON TABLE sales.customers IS 'The customer''s master data';
 COMMENT ON COLUMN "Order Lines".weight IS 'In kg';
 COMMENT ON VIEW sales.revenue IS 'By customer';

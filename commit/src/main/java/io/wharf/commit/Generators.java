@@ -12,16 +12,24 @@ import io.wharf.common.WharfException;
 import io.wharf.data.Generator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One node's access to the sequences of a database. It needs storage, but no owner. Thread-safe. */
 public final class Generators {
     private static final Duration RESET_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
+    /** A node uses its blocks only while a topology of at most this age shows that it is up. */
+    private static final Duration BLOCK_LEASE = Duration.ofSeconds(2);
+
     private final String databaseId;
+    /** When {@link #setState} first saw each evicted node. */
+    private final Map<NodeRecord, Long> evictionNanosByNode = new ConcurrentHashMap<>();
+
     private final Counters counters;
     private final NodeServices node;
     private volatile long blockIncarnation;
@@ -35,8 +43,9 @@ public final class Generators {
 
     /** Returns a value that {@code generator} yields to no other call on any node. */
     public long takeValue(Generator generator) {
-        long incarnation = node.membership().getNode().incarnation();
-        if (incarnation != blockIncarnation) {
+        NodeRecord self = node.membership().getNode();
+        long incarnation = self.incarnation();
+        if (!node.membership().refreshTopology(BLOCK_LEASE).isUp(self) || incarnation != blockIncarnation) {
             // No setState has waited for this node while it was evicted.
             counters.discardAllBlocks();
             blockIncarnation = incarnation;
@@ -74,6 +83,7 @@ public final class Generators {
                 }
             });
             if (pendingNodes.isEmpty()) {
+                awaitLeaseExpiry();
                 return;
             } else if (stopwatch.elapsed().compareTo(RESET_TIMEOUT) > 0) {
                 throw new WharfException(
@@ -84,6 +94,17 @@ public final class Generators {
             }
             Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         }
+    }
+
+    private void awaitLeaseExpiry() {
+        Collection<NodeRecord> nodes = node.membership().getTopology().nodes().values();
+        evictionNanosByNode.keySet().retainAll(nodes);
+        long nowNanos = node.environment().ticker().read();
+        nodes.stream()
+                .filter(peer -> peer.state() == NodeRecord.State.EVICTED || peer.state() == NodeRecord.State.CRASHED)
+                .mapToLong(peer -> nowNanos - evictionNanosByNode.computeIfAbsent(peer, _ -> nowNanos))
+                .min()
+                .ifPresent(ageNanos -> Uninterruptibles.sleepUninterruptibly(BLOCK_LEASE.minusNanos(ageNanos)));
     }
 
     /** Handles {@link PeerMethod#DISCARD_COUNTER_BLOCK}. A database that the node has not opened has no blocks. */

@@ -28,4 +28,7 @@ public sealed interface AccessKey {
 
     /** Its list grants nothing. In place of an owner, it has the id of the database's last decision on a change of roles. */
     record PolicyDecision() implements AccessKey {}
+
+    /** Its list grants nothing. In place of an owner, it has a token that changes before the locks of an evicted node are released. */
+    record LockFence() implements AccessKey {}
 }

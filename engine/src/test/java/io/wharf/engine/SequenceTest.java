@@ -115,4 +115,38 @@ class SequenceTest extends AccessTestBase {
         assertThat(local.query("SELECT sequencename FROM pg_sequences")).containsExactly("items_id_seq");
         assertThat(local.queryValue(INSERT)).isEqualTo("2");
     }
+
+    @Test
+    void nextvalOnAStaleNodeFollowsARestart() {
+        local.execute("CREATE SEQUENCE ids");
+        TestSession staleSession = openSession(1);
+        assertThat(staleSession.queryValue("SELECT nextval('ids')")).isEqualTo("1");
+        cluster.setPushesEnabled(false);
+        try {
+            local.execute("ALTER SEQUENCE ids RESTART 1000");
+            assertThat(staleSession.queryValue("SELECT nextval('ids'), currval('ids')"))
+                    .isEqualTo("1000|1000");
+        } finally {
+            cluster.setPushesEnabled(true);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE items", "ALTER TABLE items DROP id", "DROP TABLE items; CREATE SEQUENCE ids"})
+    void restoreIncludesAnOwnedSequence(String dropSql) {
+        local.execute("CREATE SEQUENCE ids; CREATE TABLE items (id int DEFAULT nextval('ids'), n int)");
+        local.execute("ALTER SEQUENCE ids OWNED BY items.id; " + INSERT);
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute(dropSql);
+        local.execute("RESTORE TABLE items TO VERSION AS OF " + version);
+        assertThat(local.queryValue(INSERT)).isEqualTo("2");
+        assertThat(local.queryValue("SELECT nextval(pg_get_serial_sequence('items', 'id'))"))
+                .isEqualTo("3");
+    }
+
+    @Test
+    void defaultMayNameTheSequenceOfItsNewTable() {
+        local.execute("CREATE TABLE items (id serial, copy int DEFAULT currval('public.items_id_seq'))");
+        assertThat(local.queryValue(INSERT + ", copy")).isEqualTo("1|1");
+    }
 }

@@ -102,4 +102,11 @@ class SessionRoleTest extends AccessTestBase {
     private TestSession connect(String userName, String name, Map<String, String> settings) {
         return new TestSession(cluster.getEngine(1), expandNames(userName), name, settings);
     }
+
+    @Test
+    void catalogShowsTheRoleThatCreatedATemporaryTable() {
+        local.execute(expandNames("SET ROLE :first; CREATE TEMP TABLE scratch (id serial); RESET ROLE"));
+        assertThat(local.query("SELECT DISTINCT pg_get_userbyid(relowner) FROM pg_class WHERE relname ~ '^scratch'"))
+                .containsExactly(expandNames(":first"));
+    }
 }

@@ -221,4 +221,12 @@ class UniqueIndexTest extends StoredIndexTestBase {
         });
         assertThat(local.query("SELECT visits FROM users")).hasSize(10).containsOnly("12");
     }
+
+    @Test
+    void indexExpressionWithATableNameSurvivesARename() {
+        local.execute(
+                "CREATE TABLE tags (name text); CREATE UNIQUE INDEX ON tags (lower(tags.name)) WHERE tags.name > ''");
+        local.execute("ALTER TABLE tags RENAME TO labels; INSERT INTO labels VALUES ('a')");
+        local.expectError("INSERT INTO labels VALUES ('A')", "23505");
+    }
 }

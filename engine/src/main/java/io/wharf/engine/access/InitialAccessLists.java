@@ -44,7 +44,7 @@ record InitialAccessLists(SessionAccess session, Principal principal, SchemaCata
                                 new AccessKey.Relation(relation.id()),
                                 null,
                                 commandTag.equals(Command.CloneTable.RESTORE_TAG)
-                                        ? new AccessList(roleId, Map.of())
+                                        ? createRestoredList(relation)
                                         : relation instanceof SequenceDefinition sequence
                                                 ? createSequenceList(sequence)
                                                 : createInitialList(relation.schemaName(), false)));
@@ -81,6 +81,15 @@ record InitialAccessLists(SessionAccess session, Principal principal, SchemaCata
                                 oldIdentities.stream().noneMatch(old -> old.columnId() == identity.columnId()))
                         .map(identity -> new SchemaChange.ReplaceAccessList(
                                 new AccessKey.ColumnSequence(table.id(), identity.columnId()), null, list));
+    }
+
+    /** A restored relation has no grants. A sequence gets the owner of its table. */
+    private AccessList createRestoredList(RelationDefinition relation) {
+        Optional<RelationDefinition> table =
+                relation instanceof SequenceDefinition sequence && sequence.owningColumn() != null
+                        ? catalog.findRelation(sequence.owningColumn().tableId())
+                        : Optional.empty();
+        return new AccessList(table.isPresent() ? getOwnList(table.get()).owner() : principal.getRoleId(), Map.of());
     }
 
     /** A stored sequence that continues an implicit one keeps its owner and grants. */

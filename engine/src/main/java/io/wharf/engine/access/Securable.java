@@ -95,7 +95,13 @@ public record Securable(
                 key + "/relation/" + relation.id(),
                 null,
                 list,
-                catalog.findRelation(relation.id()).isPresent() ? relation : null);
+                catalog.findRelation(
+                                        accessKey instanceof AccessKey.ColumnSequence sequence
+                                                ? sequence.tableId()
+                                                : relation.id())
+                                .isPresent()
+                        ? relation
+                        : null);
     }
 
     /** Returns the schemas and relations of this database. */

@@ -61,6 +61,10 @@ final class SequenceChanges {
                                 : change);
                 replaceRelation(old, altered);
             }
+            case SchemaChange.CreateRelation(SequenceDefinition restored) -> {
+                changes.add(change);
+                removedSequencesById.remove(restored.id());
+            }
             default -> changes.add(change);
         }
     }

@@ -6,8 +6,10 @@ import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.LockRequest;
@@ -36,6 +38,7 @@ final class DatabaseLocks {
 
     private final Catalog catalog;
     private final CommitService commits;
+    private final Database database;
     private final JsonObjects objects;
     private final String objectKey;
     private final Set<Entry> ownEntries = ConcurrentHashMap.newKeySet();
@@ -43,11 +46,12 @@ final class DatabaseLocks {
     private volatile Observation lastObservation = new Observation(LockTable.EMPTY, 0);
     private volatile boolean needsRepair;
 
-    DatabaseLocks(Catalog catalog, CommitService commits, String databaseId) {
+    DatabaseLocks(Catalog catalog, CommitService commits, Database database) {
+        this.database = database;
         this.catalog = catalog;
         this.commits = commits;
         this.objects = new JsonObjects(commits.getEnvironment().store());
-        this.objectKey = new ManifestLog(commits.getEnvironment().store(), databaseId).getLockTableKey();
+        this.objectKey = new ManifestLog(commits.getEnvironment().store(), database.getId()).getLockTableKey();
     }
 
     /**
@@ -132,7 +136,8 @@ final class DatabaseLocks {
                         entries.removeIf(entry -> entry.holder().isOnNode(node));
                         entries.addAll(ownEntries);
                         return new LockTable(
-                                Set.copyOf(update.apply(new LockTable(selectLiveEntries(entries), stored.repairId()))),
+                                Set.copyOf(
+                                        update.apply(new LockTable(removeEvictedEntries(entries), stored.repairId()))),
                                 Objects.requireNonNullElse(repairId, stored.repairId()));
                     }));
             needsRepair = false;
@@ -142,6 +147,20 @@ final class DatabaseLocks {
             needsRepair = true;
             throw e;
         }
+    }
+
+    /** The locks of a node that is down stay granted until an owner has committed the {@link LockFence}. */
+    private Set<Entry> removeEvictedEntries(Set<Entry> entries) {
+        Set<Entry> liveEntries = selectLiveEntries(entries);
+        if (Sets.difference(entries, liveEntries).stream().anyMatch(Entry::granted)
+                && commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.LOCK_FENCE)) {
+            try {
+                LockFence.replaceToken(database);
+            } catch (WharfException _) {
+                return entries;
+            }
+        }
+        return liveEntries;
     }
 
     /** The cached topology may lack a new node, so only one that is read after {@code entries} can show that a holder is down. */

@@ -36,7 +36,7 @@ public final class LockService implements AutoCloseable {
     }
 
     DatabaseLocks getDatabaseLocks(Database database) {
-        return locksByDatabaseId.computeIfAbsent(database.getId(), id -> new DatabaseLocks(catalog, commits, id));
+        return locksByDatabaseId.computeIfAbsent(database.getId(), _ -> new DatabaseLocks(catalog, commits, database));
     }
 
     /** Call it before the first lock of {@code session}. */

@@ -114,6 +114,10 @@ public final class SessionLocks {
         return service.getDatabaseLocks(database).readEntries();
     }
 
+    public boolean hasLocks() {
+        return holder != null;
+    }
+
     /** Throws 57P01 if the session has locks, and storage shows that its node has been evicted since it took them. */
     public void confirmLocks() {
         LockTable.Holder self = holder;

@@ -281,7 +281,12 @@ final class PrivilegeViews {
         if (relation != null
                 ? session.isOwnTemporarySchema(relation.schemaName())
                 : object.kind() == Securable.Kind.SCHEMA && session.isOwnTemporarySchema(object.name())) {
-            return session.userName;
+            long relationId = relation == null
+                    ? 0
+                    : AccessKey.createForRelation(relation) instanceof AccessKey.ColumnSequence sequence
+                            ? sequence.tableId()
+                            : relation.id();
+            return session.temporaryOwnerNames.getOrDefault(relationId, session.userName);
         }
         String owner = roleNamesById.get(object.getAccessList(policy).owner());
         return owner != null

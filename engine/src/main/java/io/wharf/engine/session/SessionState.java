@@ -56,6 +56,9 @@ final class SessionState implements TransactionManager.Listener {
     /** By name, each role that SET ROLE has selected, to which a rollback can return. */
     private final Map<String, SessionAccess> accessByRole = new ConcurrentHashMap<>(0);
 
+    /** By id, the role that created each temporary relation under SET ROLE. */
+    final Map<Long, String> temporaryOwnerNames = new ConcurrentHashMap<>(0);
+
     final SessionLocks locks;
     final Cursors cursors;
     final CurrentValues currentValues = new CurrentValues();
@@ -92,6 +95,7 @@ final class SessionState implements TransactionManager.Listener {
         this.client = client;
         this.policies = new SessionPolicies(services.policies());
         this.locks = new SessionLocks(services.locks(), database.getDatabase(), processId, client::terminateSession);
+        database.setLocks(locks);
         this.loginAccess =
                 new SessionAccess(policies, userName, database, services.groupName(), this::isOwnTemporarySchema);
         this.namedStatements = new NamedStatements(services.sessionMemory(), client);
@@ -307,7 +311,6 @@ final class SessionState implements TransactionManager.Listener {
                     && containsTemporarySchema(transactions.getTransaction().peekCatalog(false));
             // It throws if the role may no longer use the session, or a change of roles has become invalid.
             var _ = policies.hasChanges() ? loginAccess.getCurrentPrincipal() : loginAccess.getPrincipal();
-            locks.confirmLocks();
         }
     }
 

@@ -73,6 +73,7 @@ final class StatementContext implements SessionContext {
     private volatile List<String> boundSearchPath;
     private volatile List<ColumnDefinition> listedColumns = List.of();
     private volatile boolean settingsFrozen;
+    private volatile boolean isQuery;
     /** A statement on tables may run again, and may evaluate a call for rows that it does not return. */
     private volatile boolean mayCallLockFunctions;
 
@@ -98,8 +99,8 @@ final class StatementContext implements SessionContext {
     }
 
     void setBoundStatement(BoundStatement statement) {
-        mayCallLockFunctions = statement.command() instanceof Command.Query
-                && statement.readTableIds().isEmpty();
+        isQuery = statement.command() instanceof Command.Query;
+        mayCallLockFunctions = isQuery && statement.readTableIds().isEmpty();
     }
 
     void setListedColumns(List<ColumnDefinition> columns) {
@@ -243,8 +244,10 @@ final class StatementContext implements SessionContext {
     }
 
     private Generator authorizeCall(SequenceCall call) {
-        // A counter that another node has just replaced by RESTART must not receive a setval.
-        SchemaCatalog catalog = call.use == SequenceUse.SET && !transaction.hasChanges()
+        // A counter that another node has just replaced by RESTART must not be used. Only a write detects that at its
+        // commit.
+        SchemaCatalog catalog = (call.use == SequenceUse.SET || (isQuery && call.use == SequenceUse.ADVANCE))
+                        && !transaction.hasChanges()
                 ? session.database.getCatalog(true)
                 : call.catalog;
         SequenceDefinition sequence;
@@ -264,6 +267,12 @@ final class StatementContext implements SessionContext {
                 && !settingsFrozen
                 && !session.isOwnTemporarySchema(sequence.schemaName())) {
             session.transactions.requireWritable(call.use == SequenceUse.SET ? "setval()" : "nextval()");
+        }
+        if (call.use == SequenceUse.INSPECT && isQuery && !transaction.hasChanges()) {
+            // currval follows the counter that an earlier nextval has found.
+            sequence = RelationIndex.of(session.database.getCatalog(false))
+                    .findSequence(sequence.id())
+                    .orElse(sequence);
         }
         return sequence.createGenerator();
     }

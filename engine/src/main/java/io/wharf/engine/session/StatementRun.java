@@ -3,7 +3,9 @@ package io.wharf.engine.session;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
@@ -201,12 +203,24 @@ final class StatementRun implements StatementScope, SchemaHistory {
                         environment,
                         transaction,
                         session.services.commitService().getEnvironment().getClusterFormat())));
+
         change.ifPresent(ddl -> SchemaFeatures.listRequiredFeatures(ddl.changes())
                 .forEach(session.services.commitService()::requireFeature));
+        change.ifPresent(this::recordTemporaryOwners);
         if (command instanceof AccessEdit) {
             lastEditUser = access.getPrincipal();
         }
         return change.orElse(null);
+    }
+
+    private void recordTemporaryOwners(Command.ChangeSchema ddl) {
+        for (SchemaChange change : ddl.changes()) {
+            if (change instanceof SchemaChange.CreateRelation(RelationDefinition relation)
+                    && session.isOwnTemporarySchema(relation.schemaName())
+                    && !context.getUserName().equals(session.userName)) {
+                session.temporaryOwnerNames.put(relation.id(), context.getUserName());
+            }
+        }
     }
 
     @Override

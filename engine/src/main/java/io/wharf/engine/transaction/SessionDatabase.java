@@ -7,6 +7,8 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.lock.LockFence;
+import io.wharf.engine.lock.SessionLocks;
 import io.wharf.engine.write.PointTransaction;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.store.StoreUnavailableException;
@@ -32,6 +34,7 @@ public final class SessionDatabase {
     private final Database database;
     private final String name;
     private final WriteCombiners combiners;
+    private @Nullable SessionLocks locks;
     private long minVersion;
     private final Queue<DatabaseState> streamSnapshots = new ConcurrentLinkedQueue<>();
     private boolean commitSent;
@@ -92,8 +95,23 @@ public final class SessionDatabase {
         }
     }
 
+    /** Makes each commit fail if the session has lost one of {@code sessionLocks}. */
+    public void setLocks(SessionLocks sessionLocks) {
+        locks = sessionLocks;
+    }
+
+    boolean hasLocks() {
+        return locks != null && locks.hasLocks();
+    }
+
     public void commitWorkspace(Workspace workspace, Rebaser rebaser) {
-        runCommit(() -> observeVersion(database.commitTransaction(workspace, rebaser)));
+        if (locks != null && locks.hasLocks()) {
+            LockFence fence = new LockFence(workspace, rebaser, locks::confirmLocks);
+            Workspace fenced = fence.addCondition();
+            runCommit(() -> observeVersion(database.commitTransaction(fenced, fence)));
+        } else {
+            runCommit(() -> observeVersion(database.commitTransaction(workspace, rebaser)));
+        }
     }
 
     /** Runs {@code commit}, which has applied nothing if it throws a refusal. After any other failure, {@link #mayHaveCommitted} holds. */

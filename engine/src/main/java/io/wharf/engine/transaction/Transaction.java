@@ -600,6 +600,7 @@ public final class Transaction {
 
     private boolean isCombinable(List<WriteStatement> statements) {
         return !combiningDisabled
+                && !database.hasLocks()
                 && log.hasOnlyWrites()
                 && isolationLevel != IsolationLevel.SERIALIZABLE
                 && WriteCombiners.canCombine(statements);

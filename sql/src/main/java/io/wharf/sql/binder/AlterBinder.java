@@ -16,6 +16,7 @@ import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.parser.ColumnRenaming;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.system.ObjectNames;
@@ -27,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER TABLE and ALTER VIEW. */
@@ -108,6 +110,14 @@ final class AlterBinder {
                                     .isPresent())) {
                 throw CreateBinder.createDuplicateRelationError(newName);
             }
+        }
+        if (relation instanceof TableDefinition table) {
+            // Earlier releases stored the qualifiers in the texts of indexes.
+            return table.withName(schemaName, name)
+                    .withIndexes(table.indexes().stream()
+                            .map(index -> index.mapColumns(
+                                    UnaryOperator.identity(), sql -> ColumnRenaming.removeQualifier(sql, table.name())))
+                            .toList());
         }
         return relation.withName(schemaName, name);
     }

@@ -11,6 +11,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
@@ -61,6 +62,7 @@ final class CloneBinder {
             List<SchemaChange> changes = new ArrayList<>(List.of(
                     new SchemaChange.TruncateTable(table.id()),
                     new SchemaChange.AlterRelation(copyDefinition(past, table))));
+            changes.addAll(restoreOwnedSequences(source, table));
             AccessKey key = new AccessKey.Relation(table.id());
             if (table.id() != past.id()) {
                 // The grants on the new table were not given for the rows of the dropped one.
@@ -82,7 +84,32 @@ final class CloneBinder {
                 List.of(past.schemaName(), past.name()), restore.source().name().offset());
         TableDefinition target =
                 copyDefinition(past, creator.defineEmptyTable(new SchemaSyntax.NewRelation(name, false, false)));
-        return new Command.CloneTable(creator.createRelation(RESTORE_TAG, target, false), source.scanId(), target.id());
+        List<SchemaChange> changes = new ArrayList<>(
+                creator.createRelation(RESTORE_TAG, target, false).changes());
+        changes.addAll(restoreOwnedSequences(source, target));
+        return new Command.CloneTable(
+                new Command.ChangeSchema(RESTORE_TAG, changes, List.of()), source.scanId(), target.id());
+    }
+
+    /** Recreates the dropped sequences that {@code source} owned. Each keeps its id, to which defaults refer, and its counter. */
+    private List<SchemaChange> restoreOwnedSequences(PastTable source, TableDefinition target) {
+        Predicate<String> isUsed = name ->
+                ObjectNames.findOwner(catalog, target.schemaName(), name).isPresent();
+        List<SchemaChange> changes = new ArrayList<>();
+        for (RelationDefinition relation :
+                context.getPastTables().getCatalog(source).getRelations()) {
+            if (relation instanceof SequenceDefinition sequence
+                    && sequence.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId)
+                    && tableId == source.definition().id()
+                    && catalog.findRelation(sequence.id()).isEmpty()) {
+                String name = isUsed.test(sequence.name())
+                        ? ObjectNames.generateName(sequence.name(), "", "restored", isUsed)
+                        : sequence.name();
+                changes.add(new SchemaChange.CreateRelation(sequence.withName(target.schemaName(), name)
+                        .withOptions(sequence.options(), new SequenceDefinition.OwningColumn(target.id(), columnId))));
+            }
+        }
+        return changes;
     }
 
     /** Throws 42P07 if {@code name}, which resolved to {@code table} at the past version, now resolves to another schema's relation. */

@@ -135,6 +135,7 @@ final class ExpressionBinder {
         for (QuerySyntax.SelectItem item : items) {
             if (item.expression() instanceof ExpressionSyntax.Star star) {
                 try {
+                    context.getRelations().recordStar(star, scope);
                     scope.expandStar(star.qualifier())
                             .forEach(field ->
                                     fields.add(new Field(field.name(), referenceField(field.value(), star.offset()))));

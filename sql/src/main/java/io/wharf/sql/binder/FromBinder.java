@@ -32,6 +32,7 @@ final class FromBinder {
     /** The rows of some FROM items and the names of their columns. */
     record Source(Plan plan, Namespace namespace) {}
 
+    static final String UNNAMED_PREFIX = "unnamed_subquery_";
     static final Plan SINGLE_ROW = new Plan.Values(List.of(), List.of(List.of()));
 
     private final BindContext context;
@@ -85,7 +86,7 @@ final class FromBinder {
                         nameColumns(
                                 Field.createAll(query.names(), Field.referenceSymbols(plan.outputs())),
                                 derived.alias(),
-                                "unnamed_subquery_" + preceding.relations().size()));
+                                UNNAMED_PREFIX + preceding.relations().size()));
             }
             case TableSyntax.FunctionTable function -> bindFunctionTable(function, preceding);
             case TableSyntax.JoinedTable join -> bindJoin(join, preceding);

@@ -14,6 +14,7 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.function.Volatility;
+import io.wharf.sql.parser.ColumnRenaming;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
@@ -93,7 +94,7 @@ final class IndexBinder {
         for (SchemaSyntax.IndexKey key : create.keys()) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindTyped(key.value().expression()));
-            String sql = getStoredText(key.value(), create.unique());
+            String sql = getStoredText(table, key.value(), create.unique());
             Integer columnId = expressions.getLast() instanceof Expression.Column column
                     ? getColumnId.apply(column.symbol())
                     : null;
@@ -109,7 +110,7 @@ final class IndexBinder {
         if (predicate != null) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindCondition(predicate.expression(), "WHERE"));
-            predicateSql = getStoredText(predicate, create.unique());
+            predicateSql = getStoredText(table, predicate, create.unique());
         }
         expressions.forEach(IndexBinder::checkExpression);
         List<Integer> includedIds = create.includedNames().stream()
@@ -130,13 +131,14 @@ final class IndexBinder {
                 create.nullsNotDistinct());
     }
 
-    private String getStoredText(SchemaSyntax.SourceExpression source, boolean isUnique) {
+    private String getStoredText(TableDefinition table, SchemaSyntax.SourceExpression source, boolean isUnique) {
         // Entries are computed in UTC. A query in another zone just does not match a plain index, but a unique one
         // would constrain other rows.
         if (isUnique && context.getZonedLiterals().hasZoneDependentCast()) {
             throw createMutabilityError();
         }
-        return context.getZonedLiterals().finishRecording(source.sql(), source.sqlOffset());
+        return ColumnRenaming.removeQualifier(
+                context.getZonedLiterals().finishRecording(source.sql(), source.sqlOffset()), table.name());
     }
 
     static ExpressionBinder createExpressionBinder(BindContext context, TableDefinition table, List<Expression> row) {

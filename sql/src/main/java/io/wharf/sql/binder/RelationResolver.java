@@ -11,6 +11,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class RelationResolver {
     private int scanCount;
     private boolean hasFalliblePolicy;
     private Consumer<TableSyntax.NamedTable> referenceListener = _ -> {};
+    private BiConsumer<ExpressionSyntax.Star, Scope> starListener = (_, _) -> {};
 
     RelationResolver(BindContext context, BindEnvironment environment) {
         this.context = context;
@@ -231,14 +234,26 @@ final class RelationResolver {
         return findTarget(name, kind).orElseGet(() -> resolveRelation(name));
     }
 
-    /** Expands {@code view}, and passes to {@code listener} each FROM item of its own text that names a relation. */
-    BoundQuery inspectView(ViewDefinition view, Consumer<TableSyntax.NamedTable> listener) {
+    /** Expands {@code view}, and passes to {@code listener} each FROM item of its own text that names a relation, and to {@code starConsumer} each star. */
+    BoundQuery inspectView(
+            ViewDefinition view,
+            Consumer<TableSyntax.NamedTable> listener,
+            BiConsumer<ExpressionSyntax.Star, Scope> starConsumer) {
+        starListener = (star, scope) -> {
+            if (view.equals(expandedView)) {
+                starConsumer.accept(star, scope);
+            }
+        };
         referenceListener = table -> {
             if (view.equals(expandedView)) {
                 listener.accept(table);
             }
         };
         return expandView(view);
+    }
+
+    void recordStar(ExpressionSyntax.Star star, Scope scope) {
+        starListener.accept(star, scope);
     }
 
     void recordReference(TableSyntax.NamedTable table, RelationDefinition relation) {

@@ -7,6 +7,7 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -14,6 +15,7 @@ import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.parser.ColumnRenaming;
+import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.ObjectNames;
@@ -323,9 +325,35 @@ final class TableBuilder {
         Checks.rejectSubqueries(value, "DEFAULT expression");
         return SequenceReferences.replaceArguments(
                 context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset()),
-                name -> SequenceReferences.formatReference(
-                        SequenceBinder.resolveReference(name, context.getEnvironment())
-                                .id()));
+                name -> SequenceReferences.formatReference(resolveSequenceId(name)));
+    }
+
+    /** Also finds the sequence of a column that this statement adds. */
+    private long resolveSequenceId(String reference) {
+        try {
+            return SequenceBinder.resolveReference(reference, context.getEnvironment())
+                    .id();
+        } catch (WharfException error) {
+            if (!reference.contains("_seq")) {
+                throw error;
+            }
+            QualifiedName name = Parser.parseName(reference);
+            TableDefinition table = build();
+            return identities.stream()
+                    .filter(identity ->
+                            getSchemaName().equals(Objects.requireNonNullElse(name.getQualifier(), getSchemaName()))
+                                    && name.getLastPart()
+                                            .equals(ObjectNames.generateName(
+                                                    table.name(),
+                                                    table.getColumnById(identity.columnId())
+                                                            .name(),
+                                                    "seq",
+                                                    _ -> false)))
+                    .map(identity -> SequenceDefinition.describeIdentity(table, identity, "")
+                            .id())
+                    .findFirst()
+                    .orElseThrow(() -> error);
+        }
     }
 
     void setMissingValue(String name, @Nullable String valueText) {

@@ -1,15 +1,19 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.ColumnNames;
+import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.RelationRenaming;
+import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -17,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +36,10 @@ public final class ViewTexts {
     private final Set<TableSyntax.NamedTable> references = new HashSet<>();
 
     private final Set<String> newAliases = new HashSet<>();
+    private final Map<ExpressionSyntax.Star, Scope> scopesByStar = new HashMap<>();
+    private final Set<Integer> replacedAliasOffsets = new HashSet<>();
+    /** By offset, the name of each FROM item that gets column aliases. */
+    private final Map<Integer, String> aliasesByOffset = new HashMap<>();
 
     private ViewTexts(ViewDefinition view, BindEnvironment environment) {
         this.view = view;
@@ -58,7 +67,8 @@ public final class ViewTexts {
     }
 
     private String editText() {
-        BoundQuery original = Binder.createContext(environment).getRelations().inspectView(view, references::add);
+        BoundQuery original =
+                Binder.createContext(environment).getRelations().inspectView(view, references::add, scopesByStar::put);
         boolean restoresColumns =
                 view.dependencies().stream().anyMatch(this::hasChangedColumns) && !bindsToCurrentColumns(original);
         Map<Integer, String> textsByOffset = new HashMap<>();
@@ -68,7 +78,17 @@ public final class ViewTexts {
                     .filter(text -> !text.equals(ViewDependencies.formatName(reference.name())))
                     .ifPresent(text -> textsByOffset.put(reference.name().offset(), text));
         }
-        String sql = RelationRenaming.renameRelations(view.querySql(), textsByOffset, newAliases, this::renameLiteral);
+        scopesByStar.forEach((star, scope) -> {
+            List<Namespace.Relation> relations = star.qualifier().isEmpty()
+                    ? scope.namespace().relations()
+                    : List.of(scope.resolveRelation(star.qualifier()));
+            // The star of TABLE has the offset of its FROM item.
+            if (relations.stream().map(Namespace.Relation::name).anyMatch(aliasesByOffset::containsValue)) {
+                textsByOffset.putIfAbsent(star.offset(), formatFields(scope.expandStar(star.qualifier()), relations));
+            }
+        });
+        String sql = RelationRenaming.renameRelations(
+                view.querySql(), textsByOffset, replacedAliasOffsets, newAliases, this::renameLiteral);
         List<String> columnNames = Field.getColumnNames(view);
         return original.names().equals(columnNames)
                 ? sql
@@ -104,6 +124,12 @@ public final class ViewTexts {
         RelationDefinition relation = getRelation(dependency);
         String sql = formatCurrentName(reference.name(), relation);
         if (restoresColumns && hasChangedColumns(dependency)) {
+            if (relation instanceof TableDefinition table
+                    && dependsOnPrimaryKey(view, table, environment.catalog())
+                    && scopesByStar.keySet().stream()
+                            .noneMatch(star -> star.offset() == reference.name().offset())) {
+                return sql + formatColumnAliases(reference, dependency);
+            }
             sql = dependency.columns().stream()
                     .map(column -> formatColumn(column, relation))
                     .collect(Collectors.joining(", ", "(SELECT ", " FROM " + sql + ")"));
@@ -116,6 +142,45 @@ public final class ViewTexts {
         return reference.alias() != null
                 ? sql
                 : sql + " AS " + Keywords.quoteIdentifier(reference.name().getLastPart());
+    }
+
+    /** Unlike a subquery, column aliases keep the table's primary key visible to GROUP BY. */
+    private String formatColumnAliases(TableSyntax.NamedTable reference, ViewDefinition.Dependency dependency) {
+        TableSyntax.Alias alias = Objects.requireNonNullElse(
+                reference.alias(), new TableSyntax.Alias(reference.name().getLastPart(), List.of()));
+        aliasesByOffset.put(reference.name().offset(), alias.name());
+        if (reference.alias() == null) {
+            newAliases.add(alias.name());
+        } else {
+            replacedAliasOffsets.add(reference.name().offset());
+        }
+        List<Integer> oldIds = Lists.transform(dependency.columns(), ViewDefinition.DependencyColumn::id);
+        List<String> oldNames = ColumnNames.applyAliases(
+                Lists.transform(dependency.columns(), ViewDefinition.DependencyColumn::name),
+                alias.columnNames(),
+                alias.name());
+        return getRelation(dependency).columns().stream()
+                .map(column -> oldIds.contains(column.id())
+                        ? oldNames.get(oldIds.indexOf(column.id()))
+                        : ObjectNames.generateName(
+                                alias.name(),
+                                "",
+                                "added_" + column.id() + "_",
+                                view.querySql().toLowerCase(Locale.ROOT)::contains))
+                .map(Keywords::quoteIdentifier)
+                .collect(Collectors.joining(", ", " AS " + Keywords.quoteIdentifier(alias.name()) + " (", ")"));
+    }
+
+    private static String formatFields(List<Field> fields, List<Namespace.Relation> relations) {
+        return fields.stream()
+                .map(field -> relations.stream()
+                                .filter(relation -> relation.fields().contains(field)
+                                        && !relation.name().startsWith(FromBinder.UNNAMED_PREFIX))
+                                .map(relation -> Keywords.quoteIdentifier(relation.name()) + ".")
+                                .findFirst()
+                                .orElse("")
+                        + Keywords.quoteIdentifier(field.name()))
+                .collect(Collectors.joining(", "));
     }
 
     private String renameLiteral(String value) {

@@ -23,4 +23,25 @@ public final class ColumnRenaming {
         }
         return renamed.append(sql, copiedOffset, sql.length()).toString();
     }
+
+    /** Removes the qualifier {@code tableName} from the column references of {@code sql}. */
+    public static String removeQualifier(String sql, String tableName) {
+        TokenStream tokens = new TokenStream(sql);
+        StringBuilder result = new StringBuilder();
+        int copiedOffset = 0;
+        while (tokens.peek().kind() != TokenKind.END) {
+            boolean isType = tokens.acceptAny("::", "as");
+            Token token = tokens.next();
+            if (!isType
+                    && token.isIdentifier()
+                    && token.text().equals(tableName)
+                    && !tokens.peek(2).matches("(")
+                    && tokens.accept(".")) {
+                result.append(sql, copiedOffset, token.offset())
+                        .append(Keywords.quoteIdentifier(tokens.next().text()));
+                copiedOffset = tokens.getEndOffset();
+            }
+        }
+        return result.append(sql, copiedOffset, sql.length()).toString();
+    }
 }

@@ -11,13 +11,15 @@ public final class RelationRenaming {
     /**
      * Returns {@code sql} with the new names.
      *
-     * @param itemsByOffset the FROM item that replaces the dotted name at each offset of {@code sql}
+     * @param itemsByOffset the FROM item or select list that replaces the dotted name or star at each offset of {@code sql}
+     * @param aliasOffsets the offsets of the items whose replacements include their aliases
      * @param newAliases the names of relations that become aliases, and so can no longer follow a schema in a column reference
      * @param renameLiteral maps the value of each literal that is cast to regclass
      */
     public static String renameRelations(
             String sql,
             Map<Integer, String> itemsByOffset,
+            Set<Integer> aliasOffsets,
             Set<String> newAliases,
             UnaryOperator<String> renameLiteral) {
         TokenStream tokens = new TokenStream(sql);
@@ -32,7 +34,12 @@ public final class RelationRenaming {
             String replacement = null;
             if (itemsByOffset.containsKey(token.offset())) {
                 tokens.parseNameSuffix(token.text(), token.offset());
-                tokens.accept("*");
+                var _ = tokens.accept(".", "*") || tokens.accept("*");
+                if (aliasOffsets.contains(token.offset())) {
+                    tokens.accept("as");
+                    tokens.parseName();
+                    tokens.parseOptionalColumnNames();
+                }
                 replacement = prefix + itemsByOffset.get(token.offset());
             } else if (token.kind() == TokenKind.STRING && isAtRegclassCast(tokens)) {
                 replacement = "'" + renameLiteral.apply(token.text()).replace("'", "''") + "'";

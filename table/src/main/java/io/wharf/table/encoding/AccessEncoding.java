@@ -31,6 +31,7 @@ public final class AccessEncoding {
             case AccessKey.ColumnSequence(long tableId, int columnId) ->
                 builder.getColumnSequenceBuilder().setTableId(tableId).setColumnId(columnId);
             case AccessKey.PolicyDecision _ -> builder.setPolicyDecision(true);
+            case AccessKey.LockFence _ -> builder.setLockFence(true);
             case AccessKey.DefaultPrivileges defaults -> {
                 builder.getDefaultPrivilegesBuilder()
                         .setRoleId(defaults.roleId())
@@ -58,6 +59,7 @@ public final class AccessEncoding {
                         key.getColumnSequence().getTableId(),
                         key.getColumnSequence().getColumnId());
             case POLICY_DECISION -> new AccessKey.PolicyDecision();
+            case LOCK_FENCE -> new AccessKey.LockFence();
             case KIND_NOT_SET -> throw new WharfException(SqlState.DATA_CORRUPTED, "access key has an unknown kind");
         };
     }

@@ -236,7 +236,7 @@ public final class PersistentCatalog implements SchemaCatalog {
                 defaults.schemaName() == null || schemaNames.contains(defaults.schemaName());
             case AccessKey.ColumnSequence key ->
                 listSequenceKeys(relationsById.get(key.tableId())).contains(key);
-            case AccessKey.PolicyDecision _ -> true;
+            case AccessKey.PolicyDecision _, AccessKey.LockFence _ -> true;
         };
         if (!objectExists || !Objects.equals(accessLists.get(change.key()), change.expected())) {
             throw new WharfException(SqlState.SERIALIZATION_FAILURE, "an object's owner or grants have changed");
