@@ -10,6 +10,7 @@ public enum FormatFeature {
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),
     NON_ASCII_INTERNAL_CHARS(2, "storing a non-ASCII \"char\""),
     ROW_SECURITY(3, "row security, a privilege on columns or a view option"),
+    PARTIAL_ROWS(3, "a partial row"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     VOTE_BATCHES(2, "a batch of storage votes"),

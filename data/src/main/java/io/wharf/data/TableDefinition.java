@@ -1,5 +1,6 @@
 package io.wharf.data;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -175,5 +176,13 @@ public record TableDefinition(
                 primaryKey.isEmpty() ? null : getPrimaryKeyName(),
                 indexes,
                 comments);
+    }
+
+    /** Returns a new set of the ids of the columns that the primary key or an index reads. */
+    public BitSet getIndexedColumnIds() {
+        BitSet columnIds = new BitSet();
+        primaryKey.forEach(index -> columnIds.set(columns.get(index).id()));
+        indexes.forEach(index -> index.columnIds().forEach(columnIds::set));
+        return columnIds;
     }
 }

@@ -182,6 +182,12 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** See {@link TableStorage#setMinInheritedColumnCount}. */
+    void setMinInheritedColumnCount(int count) {
+        commitServices.forEach(
+                service -> service.getEnvironment().tableStorage().setMinInheritedColumnCount(count));
+    }
+
     void createDatabase(String name) {
         commitServices.getFirst().createDatabase(name);
     }

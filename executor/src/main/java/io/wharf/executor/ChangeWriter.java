@@ -11,6 +11,7 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.TableWriter.RepeatedKeyPolicy;
 import io.wharf.table.write.Workspace;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,9 +27,16 @@ public final class ChangeWriter implements AutoCloseable {
     private final Write.RepeatPolicy repeatPolicy;
     private final TableDefinition table;
     private final TableWriter writer;
+    private final BitSet inheritedColumns = new BitSet(0);
     private long rowCount;
 
-    public ChangeWriter(Write.Kind kind, Write.RepeatPolicy repeatPolicy, TableDefinition table, Workspace workspace) {
+    public ChangeWriter(
+            Write.Kind kind,
+            Write.RepeatPolicy repeatPolicy,
+            TableDefinition table,
+            List<Integer> inheritedColumnIndexes,
+            Workspace workspace) {
+        inheritedColumnIndexes.forEach(inheritedColumns::set);
         this.kind = kind;
         this.repeatPolicy = repeatPolicy;
         this.table = table;
@@ -80,9 +88,13 @@ public final class ChangeWriter implements AutoCloseable {
             insertIndexes[insertCount] = rowIndex;
             insertCount += (int) insertFlags[rowIndex];
         }
+        RowBatch newRows = sliceColumns(changes, Write.FIRST_COLUMN_INDEX, returningIndex);
+        if (!inheritedColumns.isEmpty()) {
+            insertCount = updateRows(
+                    newRows, (LongVector) changes.getColumn(Write.DELETED_ADDRESS_INDEX), insertIndexes, insertCount);
+        }
         BitSet skippedRows = new BitSet(0);
         if (insertCount > 0) {
-            RowBatch newRows = sliceColumns(changes, Write.FIRST_COLUMN_INDEX, returningIndex);
             BitSet skipped = writer.appendRows(
                     insertCount == newRows.rowCount() ? newRows : newRows.gather(insertIndexes, insertCount));
             for (int index = skipped.nextSetBit(0); index >= 0; index = skipped.nextSetBit(index + 1)) {
@@ -97,6 +109,27 @@ public final class ChangeWriter implements AutoCloseable {
                 changes.columns().subList(returningIndex, changes.columns().size()));
         table.primaryKey().forEach(index -> returned.add(changes.getColumn(Write.FIRST_COLUMN_INDEX + index)));
         return dropRows(new RowBatch(returned, changes.rowCount()), skippedRows);
+    }
+
+    /** Writes as partial rows those at the first {@code count} of {@code rowIndexes} that have an address. Moves the others to the front, and returns their number. */
+    private int updateRows(RowBatch newRows, LongVector addresses, int[] rowIndexes, int count) {
+        IntArrayList updatedIndexes = new IntArrayList(count);
+        int otherCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (addresses.isNull(rowIndexes[index])) {
+                rowIndexes[otherCount++] = rowIndexes[index];
+            } else {
+                updatedIndexes.add(rowIndexes[index]);
+            }
+        }
+        if (!updatedIndexes.isEmpty()) {
+            writer.updateRows(
+                    newRows,
+                    updatedIndexes.toIntArray(),
+                    updatedIndexes.intStream().mapToLong(addresses::getLong).toArray(),
+                    inheritedColumns);
+        }
+        return otherCount;
     }
 
     /** The first step of {@link #applyBatch}. Returns the changes that take effect. */

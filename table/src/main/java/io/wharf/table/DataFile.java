@@ -1,6 +1,7 @@
 package io.wharf.table;
 
 import io.wharf.data.ColumnDefinition;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable Parquet file in the object store. Its columns are named {@code c<column id>}. */
@@ -23,15 +24,22 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     int estimateLargeValueBytes(int columnId);
 
     /** Like {@link #estimateLargeValueBytes(int)}, but also for a column that was added later. */
+    @Override
     default int estimateLargeValueBytes(ColumnDefinition column) {
         String missingValue = column.missingValueText();
+        if (missingValue != null && inheritsColumn(column)) {
+            return Math.max(missingValue.length(), estimateLargeValueBytes(column.id()));
+        }
         return missingValue != null && findStatistics(column.id()) == null
                 ? missingValue.length()
                 : estimateLargeValueBytes(column.id());
     }
 
-    /** Returns null if the file was written before the column was added. */
+    /** Returns null if the file was written before the column was added, and {@link ColumnStatistics#UNKNOWN} if it inherits the column. */
     @Override
     @Nullable
     ColumnStatistics findStatistics(int columnId);
+
+    /** Returns about how many rows the pages have that hold this file's base rows, in the bases whose object keys {@code isCounted} accepts. */
+    long estimateBasePageRows(Predicate<String> isCounted);
 }

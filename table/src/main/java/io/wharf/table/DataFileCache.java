@@ -5,6 +5,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.cache.FileScan;
+import io.wharf.table.partial.BaseRowReader;
 import java.util.List;
 
 /** Reads data files through the node's block cache. A file that storage no longer has is error 72000. */
@@ -34,4 +35,7 @@ public interface DataFileCache {
 
     /** Like {@link #readColumns}, for only the rows at {@code positions}, which ascend and may repeat. */
     RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions);
+
+    /** Lets a cache of decoded columns serve the reads from which partial rows are assembled. */
+    void setBaseRowReader(BaseRowReader reader);
 }

@@ -24,4 +24,9 @@ public non-sealed interface MemoryRows extends SegmentData {
 
     /** Returns the values at all positions. Unless {@link #storesColumn}, it copies the missing value for each row. */
     ColumnVector getColumn(ColumnDefinition column);
+
+    /** Returns whether {@link #getColumn} would read the bases of partial rows. {@link RowReader} reads only those of the chosen rows. */
+    default boolean needsBaseRows(ColumnDefinition column) {
+        return false;
+    }
 }

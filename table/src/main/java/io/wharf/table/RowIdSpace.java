@@ -10,13 +10,15 @@ public enum RowIdSpace {
      * Inline rows that replace older ones. They keep old keys and timestamps, which would widen the bounds of every new
      * segment. See journal/updated-rows.md.
      */
-    UPDATED(1L << 61, 1L << 62),
+    UPDATED(1L << 61, 3L << 60),
+    /** Inline rows that store only some columns, and inherit the others from a file. See journal/partial-rows.md. */
+    PARTIAL(3L << 60, 1L << 62),
     /** Rows that were committed in files. */
     BULK(1L << 62, 3L << 61),
     /** A transaction's uncommitted rows. */
     STAGED(3L << 61, Long.MAX_VALUE);
 
-    public static final ImmutableList<RowIdSpace> COMMITTED = ImmutableList.of(INLINE, UPDATED, BULK);
+    public static final ImmutableList<RowIdSpace> COMMITTED = ImmutableList.of(INLINE, UPDATED, PARTIAL, BULK);
 
     public final long firstId;
     public final long endId;
@@ -31,8 +33,11 @@ public enum RowIdSpace {
     }
 
     public static RowIdSpace findSpace(long rowId) {
-        if (rowId < BULK.firstId) {
+        if (rowId < PARTIAL.firstId) {
             return rowId < UPDATED.firstId ? INLINE : UPDATED;
+        }
+        if (rowId < BULK.firstId) {
+            return PARTIAL;
         }
         return rowId < STAGED.firstId ? BULK : STAGED;
     }

@@ -41,4 +41,7 @@ public interface TableSnapshot {
      * block to read key indexes. {@code keys} has the types of the key columns; a key with a NULL is absent.
      */
     long[] findKeys(RowBatch keys);
+
+    /** Returns, in constant time, whether a segment is {@link SegmentData#isPartial partial}. */
+    boolean hasPartialRows();
 }

@@ -1,11 +1,13 @@
 package io.wharf.table;
 
 import com.github.luben.zstd.util.Native;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.ReadAdmission;
@@ -27,6 +29,8 @@ import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.KeyCache;
 import io.wharf.table.key.SharedKeyFilters;
+import io.wharf.table.partial.BaseRowReader;
+import io.wharf.table.partial.PartialFileCache;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DeleteFile;
 import io.wharf.table.state.StoredFile;
@@ -47,6 +51,9 @@ import java.util.zip.CheckedOutputStream;
 public final class TableStorage implements AutoCloseable {
     private static final int TRANSFER_THREAD_COUNT = 8;
     private static final int WRITE_PROBE_BYTES = 32 << 20;
+
+    /** A copy of fewer columns costs the writer less than their inheritance costs readers. See journal/partial-rows.md. */
+    private static final int DEFAULT_MIN_INHERITED_COLUMN_COUNT = 32;
 
     /** The most uncached key indexes that one search reads at a time. */
     public static final int MAX_CONCURRENT_INDEX_READS = 32;
@@ -107,6 +114,8 @@ public final class TableStorage implements AutoCloseable {
     private final MemoryAccount unendedFiles;
     private final MemoryAccount endedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS);
     private volatile UploadListener uploadListener = (_, _) -> {};
+    private volatile BaseRowReader baseRowReader;
+    private volatile int minInheritedColumnCount = DEFAULT_MIN_INHERITED_COLUMN_COUNT;
     private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
 
     /** Opens the tables of a cluster that has the latest format. */
@@ -124,7 +133,8 @@ public final class TableStorage implements AutoCloseable {
         parquetFiles = new ParquetFiles(duckDb);
         blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);
         mappedIndexes = new MappedIndexes(blockCache, transfers, transferWorkers);
-        fileCache = new ParquetFileCache(this);
+        fileCache = new PartialFileCache(new ParquetFileCache(this));
+        baseRowReader = fileCache::readRows;
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
         unendedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
         MemoryPool.HEAP.registerCache(
@@ -144,6 +154,25 @@ public final class TableStorage implements AutoCloseable {
 
     public UploadListener getUploadListener() {
         return uploadListener;
+    }
+
+    public void setBaseRowReader(BaseRowReader reader) {
+        baseRowReader = reader;
+    }
+
+    public BaseRowReader getBaseRowReader() {
+        return baseRowReader;
+    }
+
+    /** Returns how many columns an update must leave unchanged in order to write partial rows. */
+    public int getMinInheritedColumnCount() {
+        return clusterFormat.allowsFeature(FormatFeature.PARTIAL_ROWS) ? minInheritedColumnCount : Integer.MAX_VALUE;
+    }
+
+    /** A {@code count} of 1 gives narrow tables partial rows too. */
+    @VisibleForTesting
+    public void setMinInheritedColumnCount(int count) {
+        minInheritedColumnCount = count;
     }
 
     public ObjectReader getObjectReader() {

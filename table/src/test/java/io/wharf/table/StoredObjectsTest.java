@@ -243,7 +243,7 @@ class StoredObjectsTest {
         assertFails(
                 SqlState.DATA_CORRUPTED,
                 () -> writer.head.applyChanges(TransactionChanges.newBuilder()
-                        .setFormatVersion(FormatVersions.TRANSACTION_CHANGES + 1)
+                        .setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES + 1)
                         .build()));
     }
 

@@ -86,7 +86,10 @@ final class DashboardQueries {
         List<Template> windowTemplates =
                 model.getDataset().isRealistic() ? new WindowQueries(windows).listTemplates() : listBaselineWindows();
         List<Template> searches = searchesHistory ? new HistorySearches(model, windows).listTemplates() : List.of();
-        this.templates = Stream.of(lookups, windowTemplates, searches)
+        List<Template> wideLookups = model.getDataset().isWide()
+                ? List.of(new Template(DashboardShapes.WIDE_SHIPMENT, 1, this::lookUpHotKey))
+                : List.of();
+        this.templates = Stream.of(lookups, windowTemplates, searches, wideLookups)
                 .flatMap(List::stream)
                 .toList();
         this.weightedTemplates = templates.stream()

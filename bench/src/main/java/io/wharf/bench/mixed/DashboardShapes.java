@@ -16,7 +16,10 @@ import static io.wharf.bench.model.Column.WEIGHT;
 import io.wharf.bench.model.Column;
 import io.wharf.bench.model.Shape;
 import io.wharf.bench.shipments.Dimensions;
+import io.wharf.bench.shipments.WideColumns;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The queries that dashboards send. */
@@ -53,6 +56,21 @@ final class DashboardShapes {
             SHIPMENT_ID,
             STATUS,
             CHARGE);
+
+    /** Reads the wide profile's details and events. The last column is checked as in {@link #TRACKED_SHIPMENT}. */
+    static final Shape WIDE_SHIPMENT = Shape.createRows(
+            "wide_shipment",
+            "SELECT shipment_id, %s, %s, scan_count FROM shipments WHERE shipment_id = ?"
+                    .formatted(
+                            WideColumns.CONSISTENCY_SQL,
+                            IntStream.range(0, WideColumns.DETAIL_COUNT)
+                                    .mapToObj(WideColumns::getDetailName)
+                                    .collect(Collectors.joining(", "))),
+            Stream.concat(
+                            Stream.of(SHIPMENT_ID, COUNT),
+                            IntStream.range(0, WideColumns.DETAIL_COUNT)
+                                    .<Column>mapToObj(index -> row -> WideColumns.getDetailCode(row, index)))
+                    .toArray(Column[]::new));
 
     static final Shape NEW_SHIPMENT_ROUTE = Shape.createRows(
             "new_shipment_route",

@@ -16,18 +16,26 @@ import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Hashing;
 import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.ShipmentTables;
+import io.wharf.bench.shipments.WideColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Commits of 500 rows: 40% COPY, 40% INSERT, and 20% upserts of hot keys with bound parameters. */
+/** Commits of 500 rows: 40% COPY, 40% INSERT, and 20% upserts of hot keys with bound parameters. The wide profile has 20% COPY and 80% updates. */
 public final class IngestLoad {
-    private record UpsertStatement(UpsertForm form, String sql) {}
+    private record UpsertStatement(
+            UpsertForm form,
+            String sql,
+            List<String> parameterTypes,
+            Function<Shipment, List<Object>> listParameters) {}
 
     private static final int ROW_COUNT = Dataset.BATCH_ROW_COUNT;
     private static final double UPSERT_FRACTION = 0.2;
+    private static final double WIDE_UPSERT_FRACTION = 0.8;
     /** A higher load gets more connections, so that their number does not limit it. */
     private static final double LOAD_MULTIPLE_PER_POOL = 3;
 
@@ -40,7 +48,10 @@ public final class IngestLoad {
     private final HotKeys hotKeys;
     private final List<String> columnTypes;
     private final List<InsertForm> insertForms;
-    private final List<UpsertStatement> upsertStatements;
+
+    /** The statements of each form. */
+    private final List<List<UpsertStatement>> upsertStatements;
+
     private final List<Client> insertClients;
     private final List<Client> upsertClients;
     private final LatencyRecorder recorder;
@@ -56,13 +67,34 @@ public final class IngestLoad {
         this.upsertStatements = (model.getDataset().isRealistic()
                         ? Stream.of(UpsertForm.values())
                         : Stream.of(UpsertForm.VALUES))
-                .map(form -> new UpsertStatement(form, form.formatStatement(columnTypes)))
+                .map(this::listStatements)
                 .toList();
-        this.insertClients =
-                Client.connectClients(run.target(), Group.INGEST, database, poolCount * INSERT_CONNECTION_COUNT);
-        this.upsertClients =
-                Client.connectClients(run.target(), Group.INGEST, database, poolCount * UPSERT_CONNECTION_COUNT);
+        this.insertClients = Client.connectClients(
+                run.target(),
+                Group.INGEST,
+                database,
+                poolCount * (model.getDataset().isWide() ? UPSERT_CONNECTION_COUNT : INSERT_CONNECTION_COUNT));
+        this.upsertClients = Client.connectClients(
+                run.target(),
+                Group.INGEST,
+                database,
+                poolCount * (model.getDataset().isWide() ? INSERT_CONNECTION_COUNT : UPSERT_CONNECTION_COUNT));
         this.recorder = run.createRecorder(Group.INGEST.getName());
+    }
+
+    private List<UpsertStatement> listStatements(UpsertForm form) {
+        if (!model.getDataset().isWide()) {
+            return List.of(
+                    new UpsertStatement(form, form.formatStatement(columnTypes), columnTypes, row -> row.getValues(1)));
+        }
+        List<String> types = form.listEventParameters(columnTypes, WideColumns.EVENT_TYPES);
+        return IntStream.range(0, WideColumns.EVENT_KIND_COUNT)
+                .mapToObj(kind -> new UpsertStatement(
+                        form,
+                        form.formatEventStatement(types, kind),
+                        types,
+                        row -> form.listEventParameters(row.getValues(1), WideColumns.listEventValues(row, kind))))
+                .toList();
     }
 
     public LatencyRecorder getRecorder() {
@@ -71,15 +103,16 @@ public final class IngestLoad {
 
     public List<Load> startLoads(double rowsPerSecond) {
         double commitsPerSecond = rowsPerSecond / ROW_COUNT;
+        double upsertFraction = model.getDataset().isWide() ? WIDE_UPSERT_FRACTION : UPSERT_FRACTION;
         return List.of(
                 new Load(
                         insertClients,
-                        Schedule.createPoisson(commitsPerSecond * (1 - UPSERT_FRACTION), run.seed() + 1),
+                        Schedule.createPoisson(commitsPerSecond * (1 - upsertFraction), run.seed() + 1),
                         _ -> createInsert(),
                         recorder),
                 new Load(
                         upsertClients,
-                        Schedule.createPoisson(commitsPerSecond * UPSERT_FRACTION, run.seed() + 2),
+                        Schedule.createPoisson(commitsPerSecond * upsertFraction, run.seed() + 2),
                         _ -> createUpsert(),
                         recorder));
     }
@@ -107,7 +140,8 @@ public final class IngestLoad {
 
     private Request createUpsert() {
         long upsertIndex = upsertCount.getAndIncrement();
-        UpsertStatement statement = upsertStatements.get((int) (upsertIndex % upsertStatements.size()));
+        List<UpsertStatement> statements = upsertStatements.get((int) (upsertIndex % upsertStatements.size()));
+        UpsertStatement statement = statements.get((int) (upsertIndex / upsertStatements.size() % statements.size()));
         UpsertForm form = statement.form();
         List<HotKeys.HotKey> keys =
                 hotKeys.drawKeys(new SplittableRandom(Hashing.combineHash(-run.seed() - 2, upsertIndex)), ROW_COUNT);
@@ -116,7 +150,7 @@ public final class IngestLoad {
         Shipment row = new Shipment(model.getDataset());
         for (HotKeys.HotKey key : keys) {
             row.moveToRow(key.position(), Dataset.Stage.LOADED);
-            rows.add(row.getValues(1));
+            rows.add(statement.listParameters().apply(row));
         }
         Request request = client -> {
             for (int start = 0; start < ROW_COUNT; start += form.getCommitRowCount()) {
@@ -125,8 +159,8 @@ public final class IngestLoad {
                 long rowCount = Counter.trackIncrement(
                         counters.subList(start, end),
                         client,
-                        writer -> writer.sendRequest(
-                                connection -> form.sendRows(connection, statement.sql(), columnTypes, part)));
+                        writer -> writer.sendRequest(connection ->
+                                form.sendRows(connection, statement.sql(), statement.parameterTypes(), part)));
                 run.findings().checkCount("row count of " + form.getShapeName(), part.size(), rowCount);
             }
             return Request.Check.NONE;

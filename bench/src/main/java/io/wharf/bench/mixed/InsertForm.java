@@ -34,6 +34,9 @@ enum InsertForm {
 
     /** Returns the forms that consecutive commits take in turn. */
     static List<InsertForm> listForms(Dataset dataset) {
+        if (dataset.isWide()) {
+            return List.of(COPY);
+        }
         return dataset.isRealistic() ? List.of(COPY, LITERALS, COPY, BOUND, COPY, VARYING) : List.of(COPY, LITERALS);
     }
 

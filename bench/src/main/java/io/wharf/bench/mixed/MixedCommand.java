@@ -57,7 +57,7 @@ public final class MixedCommand extends WorkloadCommand {
     @Mixin
     private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
 
-    @Option(names = "--profile", description = "The form of the workload: realistic or baseline.")
+    @Option(names = "--profile", description = "The form of the workload: realistic, wide or baseline.")
     private Profile profile = Profile.REALISTIC;
 
     @Option(names = "--uuid-keys", description = "Use random uuid primary keys instead of integers.")

@@ -2,6 +2,8 @@ package io.wharf.bench.mixed;
 
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.shipments.Dataset;
+import io.wharf.bench.shipments.ShipmentTables;
+import io.wharf.bench.shipments.WideColumns;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -9,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The ways in which a client sends an upsert of many rows. */
 enum UpsertForm {
@@ -40,9 +43,7 @@ enum UpsertForm {
     }
 
     String formatStatement(List<String> columnTypes) {
-        String row = columnTypes.stream()
-                .map(type -> type.equals("jsonb") && this != UNNEST ? "?::jsonb" : "?")
-                .collect(Collectors.joining(",", "(", ")"));
+        String row = formatRow(columnTypes);
         String source = switch (this) {
             case VALUES -> "VALUES " + String.join(",", Collections.nCopies(getCommitRowCount(), row));
             case UNNEST -> "SELECT * FROM unnest" + row;
@@ -50,6 +51,44 @@ enum UpsertForm {
         };
         return "INSERT INTO shipments " + source
                 + " ON CONFLICT (shipment_id) DO UPDATE SET scan_count = shipments.scan_count + excluded.scan_count";
+    }
+
+    /** Returns the statement that records an event in the wide profile. Its rows are those of {@link #listEventParameters}. */
+    String formatEventStatement(List<String> columnTypes, int eventKind) {
+        String names = String.join(", ", WideColumns.listEventColumns(eventKind));
+        String sourceAssignments = WideColumns.formatAssignments(eventKind, name -> "s." + name);
+        return switch (this) {
+            case VALUES, TRANSACTION ->
+                "INSERT INTO shipments (%s, %s) VALUES %s ON CONFLICT (shipment_id) DO UPDATE SET %s"
+                        .formatted(
+                                ShipmentTables.REALISTIC_COLUMN_NAMES,
+                                names,
+                                String.join(
+                                        ",",
+                                        Collections.nCopies(
+                                                this == VALUES ? getCommitRowCount() : 1, formatRow(columnTypes))),
+                                WideColumns.formatAssignments(eventKind, name -> "excluded." + name));
+            case BATCH ->
+                "UPDATE shipments SET %s WHERE shipment_id = ?"
+                        .formatted(WideColumns.formatAssignments(eventKind, _ -> "?"));
+            case UNNEST ->
+                "MERGE INTO shipments USING (VALUES %s) s (id, %s) ON shipment_id = s.id WHEN MATCHED THEN UPDATE SET %s"
+                        .formatted(formatRow(columnTypes), names, sourceAssignments);
+        };
+    }
+
+    /** Orders the values or types of a shipment's NOT NULL columns and of an event as {@link #formatEventStatement} needs them. */
+    <T> List<T> listEventParameters(List<T> shipment, List<T> event) {
+        return (this == BATCH
+                        ? Stream.concat(event.stream(), Stream.of(shipment.getFirst()))
+                        : Stream.concat(shipment.stream().limit(this == VALUES ? shipment.size() : 1), event.stream()))
+                .toList();
+    }
+
+    private String formatRow(List<String> columnTypes) {
+        return columnTypes.stream()
+                .map(type -> type.equals("jsonb") && this != UNNEST ? "?::jsonb" : "?")
+                .collect(Collectors.joining(",", "(", ")"));
     }
 
     /** Makes one attempt with {@code sql} from {@link #formatStatement}, and returns the row count. */

@@ -6,6 +6,7 @@ import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Shipment;
+import io.wharf.bench.shipments.WideColumns;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -50,6 +51,14 @@ public final class Reconciliation {
         if (dataset.isRealistic()) {
             terms.put("declared_value", Column.DECLARED_VALUE);
             terms.put("(attributes->>'dock')::integer", Shipment::getDock);
+        }
+        if (dataset.isWide()) {
+            terms.put(WideColumns.CONSISTENCY_SQL, Column.COUNT);
+            for (int index : new int[] {1, WideColumns.DETAIL_COUNT - 4}) {
+                terms.put(
+                        "coalesce(" + WideColumns.getDetailName(index) + ", 0)",
+                        row -> WideColumns.getDetailCode(row, index));
+            }
         }
         String sql = """
                 SELECT date_trunc('day', utc_time), status, service_level, count(*), %s

@@ -88,7 +88,11 @@ public final class Dataset {
     }
 
     public boolean isRealistic() {
-        return profile == Profile.REALISTIC;
+        return profile != Profile.BASELINE;
+    }
+
+    public boolean isWide() {
+        return profile == Profile.WIDE;
     }
 
     public boolean hasUuidKeys() {

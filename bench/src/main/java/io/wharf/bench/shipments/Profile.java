@@ -2,10 +2,12 @@ package io.wharf.bench.shipments;
 
 import java.util.Locale;
 
-/** The two forms of the main job. */
+/** The forms of the main job. */
 public enum Profile {
     /** Wall-clock times, delayed rows, updates of old rows and dimensions, more types, and several forms of each write. */
     REALISTIC,
+    /** The realistic profile on 200 columns. Four of five written rows are updates of five columns. */
+    WIDE,
     /** A slow data clock, updates of recent rows only, and one form of each write. */
     BASELINE;
 

@@ -20,8 +20,21 @@ public final class RowText {
     }
 
     public void appendCopyRow(Shipment row) {
+        appendCopyFields(row, row.isWide());
+    }
+
+    /** Appends a row of a MERGE's source, which is narrow in every profile. */
+    void appendSourceRow(Shipment row) {
+        appendCopyFields(row, false);
+    }
+
+    private void appendCopyFields(Shipment row, boolean hasWideColumns) {
         appendFields(row, '\t', "");
-        text.append(row.isRealistic() ? "\t\\N\n" : "\n");
+        text.append(row.isRealistic() ? "\t\\N" : "");
+        if (hasWideColumns) {
+            WideColumns.appendCopyFields(row, text);
+        }
+        text.append('\n');
     }
 
     public void appendValuesRow(Shipment row) {

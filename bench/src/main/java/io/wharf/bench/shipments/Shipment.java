@@ -75,6 +75,15 @@ public final class Shipment {
         return dataset.getKey(position);
     }
 
+    /** Returns whether a MERGE inserts this row. */
+    boolean isLate() {
+        return merged && dataset.isLate(position);
+    }
+
+    boolean isWide() {
+        return dataset.isWide();
+    }
+
     boolean isRealistic() {
         return dataset.isRealistic();
     }

@@ -25,6 +25,10 @@ public final class ShipmentTables {
             service_level text NOT NULL, tracking_code text NOT NULL, weight_grams integer NOT NULL,
             charge numeric(12,2) NOT NULL, scan_count integer NOT NULL, created_at timestamp NOT NULL""";
 
+    /** The NOT NULL columns of the realistic profile. */
+    public static final String REALISTIC_COLUMN_NAMES =
+            COLUMNS.replaceAll(" \\S+ NOT NULL", "") + ", declared_value, attributes";
+
     public static final String CREATE_SHIPMENTS = formatCreation(COLUMNS, PrimaryKey.BIGINT);
 
     public static final String CUSTOMER_INDEX =
@@ -98,7 +102,7 @@ public final class ShipmentTables {
         Shipment row = new Shipment(dataset);
         for (int sourceIndex = start; sourceIndex < end; sourceIndex++) {
             row.moveToSourceRow(merge, sourceIndex);
-            text.appendCopyRow(row);
+            text.appendSourceRow(row);
         }
         return text.toBytes();
     }
@@ -222,10 +226,11 @@ public final class ShipmentTables {
         try (Client client = new Client(run.target(), Group.ETL, database)) {
             createDimensions(client);
             String columns = formatColumns(dataset);
+            String allColumns = dataset.isWide() ? columns + WideColumns.DEFINITIONS : columns;
             client.executeStatements(
                     run.target().isPostgres()
-                            ? "CREATE TABLE shipments (" + columns + ") WITH (fillfactor = 70)"
-                            : formatCreation(columns, primaryKey));
+                            ? "CREATE TABLE shipments (" + allColumns + ") WITH (fillfactor = 70)"
+                            : formatCreation(allColumns, primaryKey));
             if (dataset.isRealistic()) {
                 client.executeStatements(
                         "CREATE TABLE etl_runs (source text NOT NULL, row_count bigint NOT NULL, started_at timestamptz NOT NULL)",

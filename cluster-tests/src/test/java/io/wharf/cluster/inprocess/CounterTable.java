@@ -7,6 +7,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DataFile;
@@ -21,11 +22,15 @@ import io.wharf.table.write.Changes;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's client of a table {@code (id bigint PRIMARY KEY, value bigint)}. */
 public final class CounterTable {
@@ -67,6 +72,30 @@ public final class CounterTable {
 
     static Workspace stageRange(PinnedSnapshot snapshot, long firstId, int count, long value) {
         return stageRange(Workspace.begin(snapshot.getState()), firstId, count, value);
+    }
+
+    /** Stages a partial row for each of the distinct {@code ids} that has a row. It inherits its value if {@code value} is null. */
+    public static Workspace stagePartialUpdate(Workspace workspace, long[] ids, @Nullable Long value) {
+        LongVector keys = createVector(ids);
+        long[] addresses = workspace.getSnapshot().getTable(TABLE_ID).findKeys(new RowBatch(List.of(keys), ids.length));
+        int[] rowIndexes = IntStream.range(0, ids.length)
+                .filter(index -> addresses[index] != TableSnapshot.ABSENT)
+                .toArray();
+        BitSet inheritedIndexes = new BitSet();
+        inheritedIndexes.set(1);
+        try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            var _ = writer.deleteRows(addresses, ids.length);
+            writer.updateRows(
+                    new RowBatch(
+                            List.of(keys, ColumnVector.of(SqlType.BIGINT, Collections.nCopies(ids.length, value))),
+                            ids.length),
+                    rowIndexes,
+                    Arrays.stream(rowIndexes)
+                            .mapToLong(index -> addresses[index])
+                            .toArray(),
+                    inheritedIndexes);
+            return writer.finish();
+        }
     }
 
     static Workspace stageDelete(PinnedSnapshot snapshot, long id) {
@@ -133,6 +162,12 @@ public final class CounterTable {
         return Changes.rewriteSegments(snapshot.getState(), TABLE_ID, listSealedSegments(snapshot, bulk));
     }
 
+    /** Like {@link #prepareCompaction}, but completes the partial rows. */
+    public TransactionChanges prepareMaterialization(PinnedSnapshot snapshot, boolean bulk) {
+        return Changes.prepareMaterialization(snapshot.getState(), TABLE_ID, listSealedSegments(snapshot, bulk))
+                .get();
+    }
+
     /** Returns the sealed segments whose rows were committed in files if {@code bulk}, and otherwise inline. */
     public static List<Segment> listSealedSegments(PinnedSnapshot snapshot, boolean bulk) {
         return snapshot.getState().getTable(TABLE_ID).getSegments().stream()
@@ -183,6 +218,10 @@ public final class CounterTable {
     }
 
     public Workspace stageIncrement(DatabaseState state, long id) {
+        return stageIncrement(state, id, false);
+    }
+
+    public Workspace stageIncrement(DatabaseState state, long id, boolean writesPartialRow) {
         long address = findAddress(state, id);
         long value = 0;
         if (address != TableSnapshot.ABSENT) {
@@ -190,7 +229,9 @@ public final class CounterTable {
             value = (Long) readRows(segment).getColumn(1).getValue((int)
                     (address - segment.data().getFirstRowId()));
         }
-        return stageRange(Workspace.begin(state), id, 1, value + 1);
+        return writesPartialRow && address != TableSnapshot.ABSENT
+                ? stagePartialUpdate(Workspace.begin(state), new long[] {id}, value + 1)
+                : stageRange(Workspace.begin(state), id, 1, value + 1);
     }
 
     private RowBatch readRows(Segment segment) {

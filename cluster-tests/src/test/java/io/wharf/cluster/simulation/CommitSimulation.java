@@ -59,7 +59,11 @@ public final class CommitSimulation {
     private final double storeFaultProbability;
     private final PlantedBug bug;
 
+    /** Holds for negative seeds. */
+    final boolean writesPartialRows;
+
     private CommitSimulation(long seed, PlantedBug bug, Path directory) {
+        this.writesPartialRows = seed < 0;
         this.scheduler = Scheduler.createCurrent(seed);
         this.bug = bug;
         this.directory = directory;

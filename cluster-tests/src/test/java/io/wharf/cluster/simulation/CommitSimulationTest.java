@@ -32,6 +32,13 @@ class CommitSimulationTest {
         }
     }
 
+    @Test
+    void keepsEveryPromiseWithPartialRows() throws ReflectiveOperationException {
+        for (long seed = -1; seed >= -SEED_COUNT / 3; seed--) {
+            runSeed(LOADER, seed, PlantedBug.NONE);
+        }
+    }
+
     /** A new class loader has other identity hashes, and initializes its classes during the run. */
     @Test
     void repeatsTheRunOfTheSameSeed() throws ReflectiveOperationException {

@@ -126,6 +126,9 @@ final class SimulatedNode {
         repeatOperation(current, MAX_OPERATION_INTERVAL, current::scanTable);
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::compactTable);
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::restoreTable);
+        if (simulation.writesPartialRows) {
+            repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::updateWithoutChange);
+        }
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, _ -> collector.collectGarbage());
     }
 

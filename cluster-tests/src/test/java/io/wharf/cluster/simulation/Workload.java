@@ -14,6 +14,9 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -23,6 +26,7 @@ final class Workload {
     private static final Duration MAX_SCAN_DURATION = Duration.ofSeconds(8);
 
     private static final int MAX_HISTORY_DISTANCE = 6;
+    private static final int MAX_PARTIAL_ROW_COUNT = 7;
 
     /** The errors after which nothing was applied. 72000 is not among them, because no pin expires in a run. */
     private static final Set<SqlState> REFUSALS = Set.of(
@@ -77,7 +81,7 @@ final class Workload {
         try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
             History.Transaction transaction = history.beginTransaction(scheduler.random);
             Function<DatabaseState, Workspace> stage = state -> CounterTable.stageRange(
-                    counters.stageIncrement(state, transaction.counterId),
+                    counters.stageIncrement(state, transaction.counterId, simulation.writesPartialRows),
                     transaction.getFirstMarkerId(),
                     transaction.markerCount,
                     transaction.counterId);
@@ -101,6 +105,28 @@ final class Workload {
                 }
                 scheduler.recordTrace("transaction " + transaction.index + " is " + transaction.outcome);
                 throw e;
+            }
+        }
+    }
+
+    /** Replaces some rows by partial ones that inherit their values. No later snapshot may show a change. */
+    void updateWithoutChange(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
+            List<Long> ids = new ArrayList<>(counters.readCounters(snapshot).keySet());
+            Collections.shuffle(ids, scheduler.random);
+            Workspace workspace = CounterTable.stagePartialUpdate(
+                    Workspace.begin(snapshot.getState()),
+                    ids.stream()
+                            .limit(1 + scheduler.random.nextInt(MAX_PARTIAL_ROW_COUNT))
+                            .mapToLong(Long::longValue)
+                            .toArray(),
+                    null);
+            if (scheduler.drawFault(0.3)) {
+                scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
+            }
+            if (workspace.hasChanges()) {
+                counters.database.commitTransaction(workspace, Workspace::rebase);
             }
         }
     }
@@ -152,7 +178,10 @@ final class Workload {
         }
         try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
             if (!CounterTable.listSealedSegments(snapshot, bulk).isEmpty()) {
-                counters.database.commitMaintenance(counters.prepareCompaction(snapshot, bulk));
+                counters.database.commitMaintenance(
+                        simulation.writesPartialRows && scheduler.random.nextInt(4) == 0
+                                ? counters.prepareMaterialization(snapshot, bulk)
+                                : counters.prepareCompaction(snapshot, bulk));
             }
         }
     }

@@ -201,7 +201,7 @@ final class BatchValidator {
         private @Nullable OwnerResponse findTailRefusal(PendingRequest pending) {
             boolean hasUploads = !pending.uploads().isEmpty();
             if (pending.changes().getWritesList().stream()
-                    .allMatch(write -> hasUploads && write.getInlineRows().isEmpty())) {
+                    .allMatch(write -> hasUploads && write.getInlineRows().isEmpty() && !write.hasPartialRows())) {
                 return null;
             }
             if (state.getTailBytes() - tailBytes > maxTailBytes / REFUSAL_STEP_DIVISOR) {

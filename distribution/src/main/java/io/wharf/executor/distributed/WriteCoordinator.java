@@ -88,7 +88,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
         List<TaskScheduler.Task> tasks = parts.stream()
                 .map(part -> createTask(
                         part,
-                        () -> createRequest(write.kind(), write.repeatPolicy())
+                        () -> createRequest(write)
                                 .setTarget(assembler.encodeTarget(write.table(), listDeletableSegments(part)))))
                 .toList();
         Map<String, List<Integer>> partIndexesByNodeId = new HashMap<>();
@@ -107,7 +107,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                 .prepareKeyCheck(partIndexes)
                 .ifPresent(check -> checks.add(new TaskScheduler.Task(
                         nodeId,
-                        () -> createRequest(write.kind(), write.repeatPolicy())
+                        () -> createRequest(write)
                                 .setQuery(queryTemplate)
                                 .setKeyCheck(check.get())
                                 .build()))));
@@ -140,6 +140,11 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                             .forEach((table, segments) -> query.addTables(assembler.encodeSubset(table, segments)));
                     return requestFactory.get().setQuery(query).build();
                 });
+    }
+
+    private static WriteRequest.Builder createRequest(Write write) {
+        return createRequest(write.kind(), write.repeatPolicy())
+                .addAllInheritedColumnIndexes(write.inheritedColumnIndexes());
     }
 
     private static WriteRequest.Builder createRequest(Write.Kind kind, Write.RepeatPolicy repeatPolicy) {

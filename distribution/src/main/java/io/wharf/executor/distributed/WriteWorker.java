@@ -46,7 +46,11 @@ public final class WriteWorker {
         PartTargets.Target target = PartTargets.decodeTarget(storage, request.getTarget());
         ExecutionContext context = scanWorker.createContext(request.getQuery(), session, cancellation);
         try (ChangeWriter writer = new ChangeWriter(
-                Write.Kind.valueOf(request.getKind()), repeatPolicy, target.table(), target.workspace())) {
+                Write.Kind.valueOf(request.getKind()),
+                repeatPolicy,
+                target.table(),
+                request.getInheritedColumnIndexesList(),
+                target.workspace())) {
             try (RowStream changes = executor.prepareQuery(
                             PlanEncoding.decodePlan(request.getQuery().getPlan()))
                     .execute(context)) {

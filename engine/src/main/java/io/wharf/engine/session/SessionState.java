@@ -196,7 +196,8 @@ final class SessionState implements TransactionManager.Listener {
                         values.getTimeZone(),
                         new StatementRoles(
                                 filter.getAccess().getPrincipal(),
-                                values.getValue("row_security").equals("on")))));
+                                values.getValue("row_security").equals("on")),
+                        services.commitService().getEnvironment().tableStorage().getMinInheritedColumnCount())));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

@@ -12,10 +12,12 @@ import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.partial.BaseUsage;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -51,7 +53,7 @@ final class TableVacuum {
     /** Returns false if the table has been dropped meanwhile. */
     private boolean vacuumUnlessDropped(long tableId) {
         try {
-            var _ = vacuumTable(tableId);
+            vacuumTable(tableId);
             rebuildIndexes(tableId);
             return true;
         } catch (WharfException exception) {
@@ -77,25 +79,56 @@ final class TableVacuum {
         }
     }
 
-    /** Returns the version from which the table holds no value that was deleted before the call. */
-    private long vacuumTable(long tableId) {
-        long version = database.commitRewrite(Changes.createSealTail(tableId));
-        Predicate<Segment> needsRewrite;
-        try (PinnedSnapshot pin = database.acquireSnapshot(version, false)) {
-            needsRewrite = createSegmentFilter(pin.getState().getTable(tableId), version);
+    /** Afterwards, the table holds no value that was deleted before the call. */
+    private void vacuumTable(long tableId) {
+        long sealVersion = database.commitRewrite(Changes.createSealTail(tableId));
+        Predicate<Segment> needsRewrite =
+                inspectTable(tableId, sealVersion, table -> createSegmentFilter(table, sealVersion));
+        long version = rewriteSegments(tableId, sealVersion, _ -> needsRewrite);
+        // Partial rows keep the rewritten files as their bases, and concurrent updates pass those on until the rows are
+        // final.
+        Function<TableSnapshot, Predicate<Segment>> keepsOldBase = table -> {
+            BaseUsage usage = new BaseUsage(table);
+            return segment -> usage.listRetiredBases(segment).stream().anyMatch(key -> isOlder(key, sealVersion));
+        };
+        while (inspectTable(
+                tableId, version, table -> table.getSegments().stream().anyMatch(keepsOldBase.apply(table)))) {
+            version = rewriteSegments(
+                    tableId,
+                    database.commitRewrite(Changes.createFinalizePartialRows(tableId)),
+                    table -> keepsOldBase
+                            .apply(table)
+                            .and(segment -> !(segment.data() instanceof MemoryRows rows) || rows.isSealed()));
         }
+    }
+
+    private <T> T inspectTable(long tableId, long minVersion, Function<TableSnapshot, T> inspector) {
+        try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
+            return inspector.apply(pin.getState().getTable(tableId));
+        }
+    }
+
+    private static boolean isOlder(String objectKey, long version) {
+        return ManifestLog.findKeyVersion(objectKey).orElseThrow() < version;
+    }
+
+    /** Rewrites segments, one at a time, until the filter of the newest state accepts none. Returns the version of that state. */
+    private long rewriteSegments(
+            long tableId, long minVersion, Function<TableSnapshot, Predicate<Segment>> filterFactory) {
+        long version = minVersion;
         while (true) {
             CancellationPoints.checkCancelled();
             try (PinnedSnapshot pin = database.acquireSnapshot(version, true)) {
                 DatabaseState state = pin.getState();
                 List<Segment> inputs = state.getTable(tableId).getSegments().stream()
-                        .filter(needsRewrite)
+                        .filter(filterFactory.apply(state.getTable(tableId)))
                         .limit(1)
                         .toList();
                 if (inputs.isEmpty()) {
                     return state.getVersion();
                 }
-                version = database.commitRewrite(Changes.rewriteSegments(state, tableId, inputs));
+                version = database.commitRewrite(
+                        Changes.prepareMaterialization(state, tableId, inputs).get());
             } catch (WharfException exception) {
                 // A compaction may have taken the segment.
                 if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
@@ -115,7 +148,7 @@ final class TableVacuum {
                 .collect(Collectors.toSet());
         return segment -> segment.data() instanceof DataFile file
                 ? (hasDroppedColumns || segment.deletions().getDeletedCount() > 0)
-                        && ManifestLog.findKeyVersion(file.getObjectKey()).orElseThrow() < sealVersion
+                        && isOlder(file.getObjectKey(), sealVersion)
                 : sealedChunkIds.contains(segment.data().getFirstRowId());
     }
 }

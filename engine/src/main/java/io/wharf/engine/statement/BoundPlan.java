@@ -32,6 +32,7 @@ public final class BoundPlan {
                 && environment.catalog().equals(other.catalog())
                 && environment.searchPath().equals(other.searchPath())
                 && environment.timeZone().equals(other.timeZone())
+                && environment.minInheritedColumnCount() == other.minInheritedColumnCount()
                 && environment.literalTimeZone().equals(other.literalTimeZone())
                 && bound.uses().isValidFor(other.roles());
     }

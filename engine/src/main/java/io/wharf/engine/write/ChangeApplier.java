@@ -23,7 +23,8 @@ final class ChangeApplier implements AutoCloseable {
         this.reservation = reservation;
         this.scope = scope;
         this.write = write;
-        this.writer = new ChangeWriter(write.kind(), write.repeatPolicy(), write.table(), workspace);
+        this.writer = new ChangeWriter(
+                write.kind(), write.repeatPolicy(), write.table(), write.inheritedColumnIndexes(), workspace);
         if (!write.arbiterNames().isEmpty()) {
             writer.getTableWriter().setArbiters(write.arbiterNames());
         }

@@ -150,7 +150,8 @@ public final class StatementBatch {
                         .toList(),
                 write.keys(),
                 write.replacesKeys(),
-                write.arbiterNames());
+                write.arbiterNames(),
+                write.inheritedColumnIndexes());
         Variant first = variants.getFirst();
         List<RowBatch> returnedRows = new ArrayList<>();
         Workspace changed = workspace;

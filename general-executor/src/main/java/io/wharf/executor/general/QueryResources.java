@@ -19,6 +19,7 @@ import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.Segment;
+import io.wharf.table.partial.SegmentWindows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,8 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     private final List<PrintedQuery.Relation> relations = new ArrayList<>();
     private final List<PrintedQuery.Callback> callbacks = new ArrayList<>();
     private final Map<Integer, Function<RowBatch, ColumnVector>> evaluatorsByCallbackIndex = new HashMap<>();
-    private boolean closed;
+    private final List<SegmentWindows> windows = new ArrayList<>();
+    private volatile boolean closed;
     private volatile boolean hasSideEffects;
 
     /** {@code admitFetch} decides on each miss before the first side effect. If it returns false, the query fails. */
@@ -69,6 +71,12 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                                 .map(segment -> vectors.shareColumns(segment, columns))
                                 .toList(),
                         types.size() > columns.size()));
+    }
+
+    /** See {@link SegmentWindows#splitSegments}. */
+    List<Segment> splitPartialSegments(List<Segment> segments, List<ColumnDefinition> columns) {
+        windows.add(new SegmentWindows(columns));
+        return windows.getLast().splitSegments(segments);
     }
 
     /** Returns the SQL that evaluates {@code call} on {@code arguments}. */
@@ -113,13 +121,12 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
 
     @Override
     public synchronized @Nullable WorkerMessage handleRequest(WorkerMessage.NodeRequest request) {
-        if (closed) {
-            throw new WharfException(SqlState.QUERY_CANCELED, "the query is closed");
-        }
+        requireOpen();
         return switch (request) {
             case WorkerMessage.ReadVectors read ->
-                new WorkerMessage.Vectors(
-                        read.suffixes().stream().map(vectors::readSuffix).toList());
+                new WorkerMessage.Vectors(CancellationPoints.runCancellable(
+                        this::requireOpen,
+                        () -> read.suffixes().stream().map(vectors::readSuffix).toList()));
             case WorkerMessage.EvaluateCall call -> evaluateCall(call);
             case WorkerMessage.RecordHits hits -> {
                 hits.files().forEach(scans::recordHits);
@@ -138,9 +145,19 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        // A request that reads the bases of partial rows ends at the flag, and releases the monitor.
         closed = true;
-        scans.close();
+        synchronized (this) {
+            scans.close();
+            windows.forEach(SegmentWindows::close);
+        }
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new WharfException(SqlState.QUERY_CANCELED, "the query is closed");
+        }
     }
 
     private String addSource(List<SqlType> types, long rowCount, PrintedQuery.MemorySegments source) {

@@ -51,7 +51,8 @@ final class ScanPrinter {
         return paths;
     }
 
-    String printSegments(List<Segment> segments) {
+    String printSegments(List<Segment> tableSegments) {
+        List<Segment> segments = resources.splitPartialSegments(tableSegments, columns);
         List<Segment> files = segments.stream()
                 .filter(segment -> segment.data() instanceof DataFile)
                 .toList();

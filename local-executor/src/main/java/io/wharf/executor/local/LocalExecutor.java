@@ -45,6 +45,7 @@ public final class LocalExecutor implements AutoCloseable {
         this.general = general;
         this.maxWarmedBytes = files.getCapacityBytes() / 2;
         this.columns = new ColumnCache(files, cacheSettings);
+        files.setBaseRowReader(columns::readRows);
         this.summaries = new SummaryCache(summarySettings);
     }
 

@@ -68,14 +68,7 @@ final class LocalQuery implements PhysicalPlan {
         } catch (FallbackException e) {
             LOGGER.debug("The general executor runs the query: {}", e.getMessage());
         } catch (IllegalStateException | CompletionException e) {
-            if (columns.getUnmapCount() == unmapCount) {
-                throw e;
-            }
-            if (!Thread.currentThread().isVirtual()) {
-                // The JVM also interrupts a platform thread whose access it aborts, which would close its next file
-                // channel.
-                var _ = Thread.interrupted();
-            }
+            columns.recoverFromEviction(e, unmapCount);
             if (retriesAfterEviction) {
                 return tryExecute(context, false, observer);
             }

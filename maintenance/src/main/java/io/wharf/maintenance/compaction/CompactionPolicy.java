@@ -5,6 +5,7 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.partial.BaseUsage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -75,22 +76,74 @@ final class CompactionPolicy {
      * @param settled a snapshot of the table for which the result was empty, or null. Only what differs from it is examined
      */
     List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled) {
-        List<Segment> segments = settled == null ? List.copyOf(table.getSegments()) : listCandidates(table, settled);
-        List<FileSize> sizes =
-                segments.stream().map(CompactionPolicy::measureSegment).toList();
+        // Bases become due for a purge when their partial rows are deleted or materialized.
+        List<Segment> segments = settled == null || settled.hasPartialRows()
+                ? List.copyOf(table.getSegments())
+                : listCandidates(table, settled);
+        List<FileSize> sizes = segments.stream().map(this::measureSegment).toList();
         List<Range> merges = new ArrayList<>();
         for (int start = 0, end = 1; end <= segments.size(); end++) {
-            if (end == segments.size()
-                    || RowIdSpace.findSpace(segments.get(end)) != RowIdSpace.findSpace(segments.get(start))) {
+            if (end == segments.size() || !canShareMerge(segments.get(start), segments.get(end))) {
                 findMerge(sizes, start, end).ifPresent(merges::add);
                 start = end;
             }
         }
         return merges.stream()
                 .min(Comparator.comparingLong(Range::liveRowCount))
-                .or(() -> findPurge(sizes))
+                .or(() -> findPurge(sizes).flatMap(_ -> findPurge(measureForPurge(table, segments))))
                 .map(range -> segments.subList(range.start(), range.end()))
                 .orElse(List.of());
+    }
+
+    /**
+     * Returns the partial file that is due to be rewritten with all its columns, if any. That reads every page that has one of its
+     * base rows, so it waits until the file is large, unless retired bases waste much storage.
+     */
+    List<Segment> chooseMaterialization(TableSnapshot table) {
+        BaseUsage usage = new BaseUsage(table);
+        List<Segment> files = usage.getPartialSegments().stream()
+                .filter(segment -> segment.data() instanceof DataFile)
+                .toList();
+        return files.stream()
+                .filter(this::awaitsMaterialization)
+                .findFirst()
+                .or(() -> usage.estimateGarbageRowCount()
+                                > MAX_DELETED_FRACTION * Math.max(targetRowCount, table.getRowCount())
+                        ? files.stream()
+                                .filter(file -> !usage.listRetiredBases(file).isEmpty())
+                                .findFirst()
+                        : Optional.empty())
+                .stream()
+                .toList();
+    }
+
+    /** No merge or purge takes such a file, so that none conflicts with its materialization. */
+    private boolean awaitsMaterialization(Segment segment) {
+        return segment.data() instanceof DataFile file
+                && file.isPartial()
+                && (file.isFull() || file.getRowCount() >= targetRowCount / 2);
+    }
+
+    /** A merge with a complete file materializes a partial one. That suits bulk writes, but not the small files of each flush. */
+    private static boolean canShareMerge(Segment first, Segment second) {
+        RowIdSpace space = RowIdSpace.findSpace(first);
+        return space == RowIdSpace.findSpace(second)
+                && (space != RowIdSpace.PARTIAL
+                        || first.data().isPartial() == second.data().isPartial());
+    }
+
+    /** Counts the bases of partial rows as live, since a purge would not release their storage. */
+    private List<FileSize> measureForPurge(TableSnapshot table, List<Segment> segments) {
+        BaseUsage usage = new BaseUsage(table);
+        return segments.stream()
+                .map(segment -> {
+                    FileSize size = measureSegment(segment);
+                    int keptRowCount = segment.data() instanceof DataFile file && !awaitsMaterialization(segment)
+                            ? Math.min(size.rowCount(), size.liveRowCount() + usage.estimateReferenceCount(file))
+                            : size.rowCount();
+                    return new FileSize(size.rowCount(), keptRowCount, size.full());
+                })
+                .toList();
     }
 
     /** Returns the merge with the fewest live rows among the files from {@code start} to {@code end - 1}. */
@@ -141,10 +194,13 @@ final class CompactionPolicy {
         return candidates;
     }
 
-    private static FileSize measureSegment(Segment segment) {
+    private FileSize measureSegment(Segment segment) {
         int rowCount = segment.data().getRowCount();
         return segment.data() instanceof DataFile file
-                ? new FileSize(rowCount, rowCount - segment.deletions().getDeletedCount(), file.isFull())
+                ? new FileSize(
+                        rowCount,
+                        rowCount - segment.deletions().getDeletedCount(),
+                        file.isFull() || awaitsMaterialization(segment))
                 : new FileSize(rowCount, rowCount, true);
     }
 

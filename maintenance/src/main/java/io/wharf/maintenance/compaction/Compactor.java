@@ -20,6 +20,7 @@ public final class Compactor implements AutoCloseable {
 
     private final RewritePool compactionPool = new RewritePool("compaction-", 1);
     private final RewritePool indexPool = new RewritePool("index-", 2);
+    private final RewritePool materializationPool = new RewritePool("materialization-", 1);
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
     private final RewriteFailures failures;
@@ -47,6 +48,7 @@ public final class Compactor implements AutoCloseable {
                                         flushPool,
                                         compactionPool,
                                         indexPool,
+                                        materializationPool,
                                         failures))
                         .scheduleWork(latestVersion);
             } catch (WharfException exception) {
@@ -61,5 +63,6 @@ public final class Compactor implements AutoCloseable {
         flushPool.close();
         compactionPool.close();
         indexPool.close();
+        materializationPool.close();
     }
 }

@@ -45,6 +45,7 @@ final class DatabaseCompactor {
         SEAL,
         FLUSH,
         COMPACT,
+        MATERIALIZE,
         INDEX
     }
 
@@ -60,10 +61,14 @@ final class DatabaseCompactor {
 
     private static final TaskKey SEAL_KEY = new TaskKey(TaskKind.SEAL, 0);
     private static final TaskKey COMPACT_KEY = new TaskKey(TaskKind.COMPACT, 0);
+    private static final TaskKey MATERIALIZE_KEY = new TaskKey(TaskKind.MATERIALIZE, 0);
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_FLUSH_DELAY = Duration.ofSeconds(4);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** The inspections of a table with partial rows visit all its files, so they take only one part in this many of the time. */
+    private static final int PARTIAL_INSPECTION_FACTOR = 50;
 
     // The uploads of a compaction that did not fit keep storage full for minutes, so its retries back off.
     private static final int FULL_STORAGE_BACKOFF_FACTOR = 4;
@@ -80,6 +85,7 @@ final class DatabaseCompactor {
         final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
         long openBytes;
         long tailChangeNanos;
+        long nextPartialInspectionNanos = Long.MIN_VALUE;
         final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
         /** The pause after the next compaction that full storage refuses. */
         volatile long fullStorageDelayNanos = RETRY_DELAY.toNanos();
@@ -93,6 +99,7 @@ final class DatabaseCompactor {
     private final RewritePool flushPool;
     private final RewritePool compactionPool;
     private final RewritePool indexPool;
+    private final RewritePool materializationPool;
     private final RewriteFailures failures;
     private final Ticker ticker;
     private final ClusterFormat clusterFormat;
@@ -112,6 +119,7 @@ final class DatabaseCompactor {
             RewritePool flushPool,
             RewritePool compactionPool,
             RewritePool indexPool,
+            RewritePool materializationPool,
             RewriteFailures failures) {
         this.failures = failures;
         this.database = database;
@@ -120,6 +128,7 @@ final class DatabaseCompactor {
         this.flushPool = flushPool;
         this.compactionPool = compactionPool;
         this.indexPool = indexPool;
+        this.materializationPool = materializationPool;
         this.ticker = environment.ticker();
         this.clusterFormat = environment.tableStorage().getClusterFormat();
         this.maxTailBytes = environment.options().maxTailBytes();
@@ -165,6 +174,26 @@ final class DatabaseCompactor {
         inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
         flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
         inspectIndexes(new IndexMaintenance(state, tableId), progress);
+        if (!table.hasPartialRows()) {
+            inspectFiles(table, progress);
+        } else if (ticker.read() < progress.nextPartialInspectionNanos) {
+            workPending = true;
+        } else {
+            long startNanos = ticker.read();
+            inspectFiles(table, progress);
+            if (isBlocked(MATERIALIZE_KEY, progress)
+                    || !policy.chooseMaterialization(table).isEmpty()) {
+                startTask(
+                        List.of(MATERIALIZE_KEY),
+                        progress,
+                        () -> rewriteSegments(materializationPool, tableId, policy::chooseMaterialization));
+            }
+            progress.nextPartialInspectionNanos = startNanos + PARTIAL_INSPECTION_FACTOR * (ticker.read() - startNanos);
+        }
+    }
+
+    private void inspectFiles(TableSnapshot table, TableProgress progress) {
+        long tableId = table.getDefinition().id();
         Function<TableSnapshot, List<Segment>> chooseCompaction =
                 current -> policy.chooseCompaction(current, progress.settled);
         if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
@@ -288,9 +317,10 @@ final class DatabaseCompactor {
         RewritePool pool = switch (kind) {
             case SEAL, FLUSH -> flushPool;
             case COMPACT -> compactionPool;
+            case MATERIALIZE -> materializationPool;
             case INDEX -> indexPool;
         };
-        boolean backsOff = kind == TaskKind.COMPACT || kind == TaskKind.INDEX;
+        boolean backsOff = kind != TaskKind.SEAL && kind != TaskKind.FLUSH;
         pool.startTask(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
@@ -332,7 +362,7 @@ final class DatabaseCompactor {
     /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
     private boolean rewriteSegments(
             RewritePool pool, long tableId, Function<TableSnapshot, List<Segment>> chooseInputs) {
-        PreparedRewrite rewrite = prepareRewrite(tableId, chooseInputs);
+        PreparedRewrite rewrite = prepareRewrite(tableId, chooseInputs, pool.equals(materializationPool));
         if (rewrite == null) {
             return false;
         }
@@ -355,7 +385,7 @@ final class DatabaseCompactor {
     }
 
     private @Nullable PreparedRewrite prepareRewrite(
-            long tableId, Function<TableSnapshot, List<Segment>> chooseInputs) {
+            long tableId, Function<TableSnapshot, List<Segment>> chooseInputs, boolean materializes) {
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
             DatabaseState state = snapshot.getState();
             boolean exists = state.getCatalog().getRelations().stream().anyMatch(relation -> relation.id() == tableId);
@@ -363,7 +393,9 @@ final class DatabaseCompactor {
             return inputs.isEmpty()
                     ? null
                     : new PreparedRewrite(
-                            Changes.prepareRewrite(state, tableId, inputs),
+                            materializes
+                                    ? Changes.prepareMaterialization(state, tableId, inputs)
+                                    : Changes.prepareRewrite(state, tableId, inputs),
                             inputs.size() == 1 && inputs.getFirst().data() instanceof DataFile,
                             snapshot.detachPin());
         }

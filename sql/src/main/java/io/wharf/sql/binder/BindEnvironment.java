@@ -10,6 +10,7 @@ import java.util.List;
  * @param searchPath schema names with {@code $user} already replaced; schemas that do not exist are skipped
  * @param timeZone the session's zone, which casts use
  * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
+ * @param minInheritedColumnCount how many columns an update must leave unchanged in order to write partial rows
  */
 public record BindEnvironment(
         SchemaCatalog catalog,
@@ -17,13 +18,14 @@ public record BindEnvironment(
         List<String> searchPath,
         ZoneId timeZone,
         ZoneId literalTimeZone,
-        PolicyRoles roles) {
+        PolicyRoles roles,
+        int minInheritedColumnCount) {
     /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT);
+        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE);
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles);
+        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount);
     }
 }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** Defines CHECK constraints, and adds their evaluation to the plans of writes. */
@@ -123,11 +124,17 @@ final class Checks {
 
     /** Returns an expression that is true unless {@code row} violates a constraint of {@code table}, which is error 23514. */
     static Expression createTest(BindContext context, TableDefinition table, List<Expression> row) {
+        return createTest(context, table, row, index -> new Expression.IsNull(row.get(index)));
+    }
+
+    /** The same, with {@code nullTests} for whether the value at a column index is NULL. */
+    static Expression createTest(
+            BindContext context, TableDefinition table, List<Expression> row, IntFunction<Expression> nullTests) {
         List<Expression.When> whens = new ArrayList<>();
         // NOT NULL takes precedence, and the table writer reports it.
         for (int index = 0; index < row.size(); index++) {
             if (table.columns().get(index).notNull()) {
-                whens.add(new Expression.When(new Expression.IsNull(row.get(index)), Expressions.TRUE));
+                whens.add(new Expression.When(nullTests.apply(index), Expressions.TRUE));
             }
         }
         table.checks().stream()

@@ -52,10 +52,7 @@ final class InsertBinder {
         InsertBinder binder = new InsertBinder(context, target, Scope.EMPTY);
         target.setNewRowTest(row -> target.getPolicies().testNewRow(List.of(Privilege.INSERT), row));
         return WriteBinder.createWrite(
-                context,
-                target.getTable(),
-                binder.insertRows(binder.completeRows(columnNames, rows), List.of()),
-                plan -> plan);
+                context, target, binder.insertRows(binder.completeRows(columnNames, rows), List.of()), plan -> plan);
     }
 
     Operation bindInsert(WriteSyntax.Insert insert, List<QuerySyntax.SelectItem> returning) {
@@ -331,6 +328,17 @@ final class InsertBinder {
                                             .map(test -> new Expression.When(test, proposedValue))
                                             .toList(),
                                     guardValue(writesRow, updatedRow.get(index))));
+        }
+        if (keepsKey || KeyAnalysis.selectPrimaryKey(table, updatedRow).equals(keys.targetKeys())) {
+            Expression isWritten = writesRow;
+            // A proposed NULL that violates NOT NULL must reach the writer as a value.
+            target.inheritColumns(index -> InheritedValues.removeOldValue(updatedRow.get(index), oldRow.get(index))
+                    .filter(_ -> !violations.containsKey(index)
+                            || InheritedValues.isNonNullConstant(
+                                    source, source.outputs().get(index)))
+                    .map(value -> WriteTarget.selectValue(
+                            List.of(new Expression.When(isNew, proposedRow.get(index))),
+                            guardValue(isWritten, value))));
         }
         RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), writesRow, oldRow, newRow);
         return new Operation(

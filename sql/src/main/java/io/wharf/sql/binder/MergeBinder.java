@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -88,8 +89,17 @@ final class MergeBinder {
                 .sorted(Comparator.comparing(action -> !action.name().equals("INSERT")))
                 .toList();
         List<Expression> newRow = IntStream.range(0, oldRow.size())
-                .mapToObj(index -> selectNewValue(rowActions, rowActions.size() < actions.size(), index))
+                .mapToObj(index -> selectNewValue(
+                        rowActions,
+                        rowActions.size() < actions.size(),
+                        index,
+                        action -> action.row().get(index)))
                 .toList();
+        List<List<Expression>> updatedRows = listRows(actions, "UPDATE");
+        if (!updatedRows.isEmpty()
+                && updatedRows.stream().allMatch(row -> KeyAnalysis.keepsPrimaryKey(table, oldRow, row, keys))) {
+            target.inheritColumns(index -> selectStoredValue(rowActions, rowActions.size() < actions.size(), index));
+        }
         Expression insertsRow = selectByAction(
                 actions,
                 action -> action.name().equals("DELETE") ? Expressions.FALSE : Expressions.TRUE,
@@ -283,14 +293,24 @@ final class MergeBinder {
     }
 
     /** If {@code hasOtherRows}, some rows belong to none of {@code actions}, and must not evaluate a value that can fail. */
-    private Expression selectNewValue(List<Action> actions, boolean hasOtherRows, int columnIndex) {
+    private Expression selectNewValue(
+            List<Action> actions, boolean hasOtherRows, int columnIndex, Function<Action, Expression> value) {
         Expression nullValue = Coercions.createNull(oldRow.get(columnIndex).type());
-        Function<Action, Expression> value = action -> action.row().get(columnIndex);
         boolean needsGuard =
                 hasOtherRows && !actions.isEmpty() && !(value.apply(actions.getLast()) instanceof Expression.Column);
         return needsGuard
                 ? WriteTarget.selectValue(createWhens(actions, value), nullValue)
                 : selectByAction(actions, value, nullValue);
+    }
+
+    /** Like {@link #selectNewValue}, with NULL for the old value. Returns empty if an action may assign NULL. */
+    private Optional<Expression> selectStoredValue(List<Action> actions, boolean hasOtherRows, int columnIndex) {
+        Function<Action, Optional<Expression>> value = action -> action.name().equals("INSERT")
+                ? Optional.of(action.row().get(columnIndex))
+                : InheritedValues.removeOldValue(action.row().get(columnIndex), oldRow.get(columnIndex));
+        return actions.stream().map(value).allMatch(Optional::isPresent)
+                ? Optional.of(selectNewValue(actions, hasOtherRows, columnIndex, value.andThen(Optional::orElseThrow)))
+                : Optional.empty();
     }
 
     private static List<Expression.When> createWhens(List<Action> actions, Function<Action, Expression> value) {

@@ -71,7 +71,7 @@ final class WriteBinder {
                         syntax.returning());
         };
         recordUnreadTarget(context, target, syntax.operation());
-        return createWrite(context, target.getTable(), operation, commonTables::attachTo);
+        return createWrite(context, target, operation, commonTables::attachTo);
     }
 
     /** MERGE, and ON CONFLICT with a target, always count as reads. */
@@ -101,12 +101,13 @@ final class WriteBinder {
         Operation operation = new InsertBinder(context, target, Scope.EMPTY)
                 .bindTemplate((WriteSyntax.Insert) syntax.operation(), syntax.returning());
         recordUnreadTarget(context, target, syntax.operation());
-        return createWrite(context, table, operation, plan -> plan);
+        return createWrite(context, target, operation, plan -> plan);
     }
 
     /** {@code addCommonTables} is applied to the plan of the changes. */
     static Write createWrite(
-            BindContext context, TableDefinition table, Operation operation, UnaryOperator<Plan> addCommonTables) {
+            BindContext context, WriteTarget target, Operation operation, UnaryOperator<Plan> addCommonTables) {
+        TableDefinition table = target.getTable();
         Plan changes = operation.query().toPlan(context);
         List<String> names = operation.query().names();
         List<Symbol> symbols = changes.outputs()
@@ -129,7 +130,8 @@ final class WriteBinder {
                 returning,
                 operation.keys(),
                 operation.replacesKeys(),
-                operation.arbiterNames());
+                operation.arbiterNames(),
+                target.listInheritedColumnIndexes());
     }
 
     /** Binds {@code update}, which stands for a DELETE if {@code deletes}. */
@@ -172,6 +174,9 @@ final class WriteBinder {
         List<Expression> key = KeyAnalysis.selectPrimaryKey(table, oldRow);
         WriteKeys keys = new WriteKeys(key, key, true);
         boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, newRow, keys);
+        if (keepsKey && !deletes) {
+            target.inheritColumns(index -> InheritedValues.removeOldValue(newRow.get(index), oldRow.get(index)));
+        }
         return new Operation(
                 deletes ? Write.Kind.DELETE : Write.Kind.UPDATE,
                 update.from().isEmpty() ? Write.RepeatPolicy.FAIL : Write.RepeatPolicy.SKIP_REPEATED_ADDRESS,

@@ -51,6 +51,7 @@ final class WriteTarget {
     private final TableDefinition table;
     private final TableSyntax.@Nullable Alias alias;
     private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
+    private Map<Integer, Expression> inheritedValues = Map.of();
 
     private final List<Expression> namedValues = new ArrayList<>();
     private TablePolicies policies;
@@ -258,6 +259,22 @@ final class WriteTarget {
                 .bindAssigned(syntax, column);
     }
 
+    /** Lets {@link #projectChange} write partial rows, if that pays. The changes must keep their primary keys. See {@link InheritedValues#selectColumns}. */
+    void inheritColumns(IntFunction<Optional<Expression>> storedValues) {
+        inheritedValues =
+                InheritedValues.selectColumns(table, context.getEnvironment().minInheritedColumnCount(), storedValues);
+    }
+
+    List<Integer> listInheritedColumnIndexes() {
+        return List.copyOf(inheritedValues.keySet());
+    }
+
+    private List<Expression> selectStoredValues(List<Expression> row) {
+        return IntStream.range(0, row.size())
+                .mapToObj(index -> inheritedValues.getOrDefault(index, row.get(index)))
+                .toList();
+    }
+
     /** Returns the query whose outputs are those of {@link Write#changes}, and whose names are those of RETURNING. */
     BoundQuery projectChange(
             RowChange uncheckedChange,
@@ -268,7 +285,7 @@ final class WriteTarget {
         RowChange change = addChecks(uncheckedChange);
         List<Expression> outputs = new ArrayList<>(List.of(change.deletedAddress(), change.insertsRow()));
         if (returning.isEmpty()) {
-            outputs.addAll(change.newRow());
+            outputs.addAll(selectStoredValues(change.newRow()));
             return new BoundQuery(change.input(), List.of(), outputs);
         }
         context.getRelations().recordScan(table);
@@ -276,7 +293,7 @@ final class WriteTarget {
         List<Symbol> columns = projection.addAll(change.newRow());
         context.getColumnSymbols().addAll(columns);
         List<Expression> row = Field.referenceSymbols(columns);
-        outputs.addAll(row);
+        outputs.addAll(selectStoredValues(row));
         Namespace namespace = addSources.apply(nameRow(row));
         if (!namespace.hasRelation("old") && !namespace.hasRelation("new")) {
             List<Expression> insertedRow = row.stream()
@@ -304,8 +321,14 @@ final class WriteTarget {
         }
         Projection projection = Projection.extendInput(context, change.input());
         List<Expression> row = Field.referenceSymbols(projection.addAll(change.newRow()));
+        // An inherited value has passed NOT NULL before, and is not read for that.
+        IntFunction<Expression> nullTests = index -> inheritedValues.containsKey(index)
+                ? new Expression.And(List.of(
+                        new Expression.IsNull(change.deletedAddress()),
+                        new Expression.IsNull(inheritedValues.get(index))))
+                : new Expression.IsNull(row.get(index));
         Expression test = selectValue(
-                List.of(new Expression.When(newRowTest.apply(row), Checks.createTest(context, table, row))),
+                List.of(new Expression.When(newRowTest.apply(row), Checks.createTest(context, table, row, nullTests))),
                 Expressions.FALSE);
         Expression insertsRow = selectValue(List.of(new Expression.When(change.insertsRow(), test)), Expressions.FALSE);
         return new RowChange(projection.build(), change.deletedAddress(), insertsRow, change.oldRow(), row);

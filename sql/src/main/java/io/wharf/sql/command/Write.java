@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys null if a change may move a row to another primary key
  * @param replacesKeys whether a change that inserts a key which the table has also deletes the row with that key
  * @param arbiterNames the unique indexes to whose keys {@code repeatPolicy} applies. Empty stands for the primary key
+ * @param inheritedColumnIndexes in these columns of a new row that replaces a deleted one, NULL stands for the value of that row
  */
 public record Write(
         Kind kind,
@@ -24,14 +25,24 @@ public record Write(
         List<ResultColumn> returning,
         @Nullable WriteKeys keys,
         boolean replacesKeys,
-        List<String> arbiterNames)
+        List<String> arbiterNames,
+        List<Integer> inheritedColumnIndexes)
         implements Command {
     public static final int DELETED_ADDRESS_INDEX = 0;
     public static final int INSERTS_ROW_INDEX = 1;
     public static final int FIRST_COLUMN_INDEX = 2;
 
     public Write withChanges(Plan newChanges) {
-        return new Write(kind, table, newChanges, repeatPolicy, returning, keys, replacesKeys, arbiterNames);
+        return new Write(
+                kind,
+                table,
+                newChanges,
+                repeatPolicy,
+                returning,
+                keys,
+                replacesKeys,
+                arbiterNames,
+                inheritedColumnIndexes);
     }
 
     public enum Kind {

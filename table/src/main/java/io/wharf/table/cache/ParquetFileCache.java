@@ -12,6 +12,7 @@ import io.wharf.table.DataFileCache;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.parquet.PageIndex;
+import io.wharf.table.partial.BaseRowReader;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.MissingValues;
 import io.wharf.table.state.StoredFile;
@@ -72,6 +73,11 @@ public final class ParquetFileCache implements DataFileCache {
     @Override
     public void releaseDiskSpace() {
         cache.getDirectory().releaseDiskSpace();
+    }
+
+    @Override
+    public void setBaseRowReader(BaseRowReader reader) {
+        storage.setBaseRowReader(reader);
     }
 
     @Override

@@ -18,6 +18,10 @@ public final class FormatVersions {
     public static final int TRANSACTION_CHANGES_WITHOUT_INDEXES = 3;
     public static final int CHECKPOINT_WITHOUT_INDEXES = 2;
 
+    // Only a commit or checkpoint with partial rows has the latest version.
+    public static final int LATEST_TRANSACTION_CHANGES = 5;
+    public static final int LATEST_CHECKPOINT = 4;
+
     private FormatVersions() {}
 
     /** Accepts each version from 1 to {@code supportedVersion}. */

@@ -81,8 +81,11 @@ public record SharedIndexes(
         long rowIdOffset = wordOffset * Long.SIZE;
         RowIdCounters source = TableState.decodeCounters(write.getSourceCounters());
         for (RowIdSpace space : RowIdSpace.COMMITTED) {
-            counters = counters.withNextId(
-                    space, Math.max(counters.getNextId(space), source.getNextId(space) + rowIdOffset));
+            // Earlier releases replay this commit too, and have no counter of partial rows.
+            if (space != RowIdSpace.PARTIAL || source.nextPartialId() > space.firstId) {
+                counters = counters.withNextId(
+                        space, Math.max(counters.getNextId(space), source.getNextId(space) + rowIdOffset));
+            }
         }
         return emptyTable
                 .withTree(tree)

@@ -15,6 +15,9 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexEdits;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.TableIndexes;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.partial.PartialRowEncoding;
+import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
@@ -46,11 +49,18 @@ public final class ChangeApplier {
             TableState table = state.findTableState(tableId);
             state = table == null ? state : state.withTable(table.sealChunks());
         }
+        for (long tableId : changes.getFinalizedTableIdsList()) {
+            TableState table = state.findTableState(tableId);
+            if (table != null) {
+                state = state.withTable(
+                        table.withCounters(table.getCounters().finalizePartialRows(), table.getChangeCount()));
+            }
+        }
         return state;
     }
 
     static DatabaseState applySchemaChanges(DatabaseState state, TransactionChanges changes) {
-        FormatVersions.checkVersion("commit", changes.getFormatVersion(), FormatVersions.TRANSACTION_CHANGES);
+        FormatVersions.checkVersion("commit", changes.getFormatVersion(), FormatVersions.LATEST_TRANSACTION_CHANGES);
         return changes.getSchemaChangesCount() == 0
                 ? state
                 : state.applySchemaChanges(changes.getSchemaChangesList().stream()
@@ -89,7 +99,27 @@ public final class ChangeApplier {
                         RowIdSpace.BULK, storage, detachDescriptor(file), TableSegment.decodeMask(file));
             }
         }
-        return write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
+        table = write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
+        return write.hasPartialRows()
+                ? appendPartialRows(table, PartialRowEncoding.decodeCommit(write.getPartialRows(), original))
+                : table;
+    }
+
+    /** A row whose base is in memory is completed now. Otherwise it would keep that chunk in the heap after its flush. */
+    private static TableState appendPartialRows(TableState table, List<PartialRow> rows) {
+        List<PartialRow> completedRows =
+                rows.stream().filter(row -> row.base() instanceof MemoryChunk).toList();
+        TableState result = table.appendPartialRows(
+                RowIdSpace.PARTIAL,
+                rows.stream().filter(row -> row.base() instanceof StoredFile).toList());
+        return completedRows.isEmpty()
+                ? result
+                : result.appendRows(
+                        RowIdSpace.UPDATED,
+                        RowResolver.readRows(
+                                completedRows,
+                                table.getDefinition().columns(),
+                                (base, columns, positions) -> ((MemoryChunk) base).copyPositions(columns, positions)));
     }
 
     /** The byte fields of a parsed commit share the memory of its whole log entry, which a descriptor must not retain. */

@@ -21,6 +21,8 @@ import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.IndexChunks;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.partial.PartialRowEncoding;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.ObjectReference;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -122,6 +125,9 @@ public final class Checkpoint {
                         .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
             }
         }
+        if (chunksByTableId.values().stream().anyMatch(chunks -> chunks.table().usesPartialRows())) {
+            root.setFormatVersion(FormatVersions.LATEST_CHECKPOINT);
+        }
         return new Checkpoint(root.build(), chunksByTableId);
     }
 
@@ -140,7 +146,7 @@ public final class Checkpoint {
 
     public static DatabaseState readState(
             TableStorage storage, String databasePrefix, StateCheckpoint root, LoadBudget budget) {
-        FormatVersions.checkVersion("checkpoint", root.getFormatVersion(), FormatVersions.CHECKPOINT);
+        FormatVersions.checkVersion("checkpoint", root.getFormatVersion(), FormatVersions.LATEST_CHECKPOINT);
         DatabaseState state = DatabaseState.createEmpty(storage, databasePrefix).withVersion(root.getVersion());
         PersistentCatalog catalog = PersistentCatalog.EMPTY;
         for (String schemaName : root.getSchemaNamesList()) {
@@ -269,6 +275,12 @@ public final class Checkpoint {
         switch (segment.getRows()) {
             case StoredFile file -> stored.setFile(file.getDescriptor());
             case MemoryChunk rows -> {
+                Optional<List<PartialRow>> partialRows = rows.findRowsWithFileBases();
+                if (partialRows.isPresent()) {
+                    return stored.setPartialRows(PartialRowEncoding.encodeChunk(partialRows.get(), table))
+                            .setSealed(rows.isSealed())
+                            .build();
+                }
                 List<ColumnDefinition> columns =
                         rows.listCopiedColumns(table.columns(), ColumnLists.listKeyColumns(table));
                 stored.setInlineRows(RowBatchEncoding.encodeRows(rows.decodeColumns(columns)))
@@ -291,6 +303,13 @@ public final class Checkpoint {
         RowIdSet rowIds = RowIdSet.decodeSet(stored.getRowIds());
         if (stored.hasFile()) {
             return new StoredFile(storage, stored.getFile(), rowIds, table.getKeyColumns());
+        }
+        if (stored.hasPartialRows()) {
+            MemoryChunk chunk = MemoryChunk.restorePartialChunk(
+                    rowIds.getFirstId(),
+                    table.getKeyColumns(),
+                    PartialRowEncoding.decodeChunk(stored.getPartialRows(), table.getDefinition(), storage));
+            return stored.getSealed() ? chunk.sealChunk() : chunk;
         }
         List<ColumnDefinition> columns = table.getDefinition().columns().stream()
                 .filter(column -> !stored.getAbsentColumnIdsList().contains(column.id()))

@@ -191,6 +191,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                 if (segment.getRows() instanceof StoredFile file) {
                     StoredFile.addObjects(file.getDescriptor(), objects);
                 }
+                segment.getRows().addBaseObjects(objects);
             }
         });
         return objects;
@@ -312,7 +313,10 @@ public final class DatabaseState implements DatabaseSnapshot {
     /** Returns how many row versions inline updates have ever added to one table, or 0 if there is no such table. */
     public long getUpdatedRowCount(long tableId) {
         TableState table = tables.get(tableId);
-        return table == null ? 0 : table.getCounters().getNextId(RowIdSpace.UPDATED) - RowIdSpace.UPDATED.firstId;
+        return table == null
+                ? 0
+                : (table.getCounters().nextUpdatedId() - RowIdSpace.UPDATED.firstId)
+                        + (table.getCounters().nextPartialId() - RowIdSpace.PARTIAL.firstId);
     }
 
     /** Returns the decoded size of the unflushed rows of one table, or 0 if there is no such table. */

@@ -60,6 +60,21 @@ public final class FileStatisticsEncoding {
         return statistics.build().toByteString();
     }
 
+    /** Returns {@code bytes} with only the id and the type of each column. */
+    public static ByteString selectColumnTypes(ByteString bytes) {
+        try {
+            FileStatistics.Builder types = FileStatistics.newBuilder();
+            FileStatistics.parseFrom(bytes)
+                    .getColumnsList()
+                    .forEach(column -> types.addColumnsBuilder()
+                            .setColumnId(column.getColumnId())
+                            .setType(column.getType()));
+            return types.build().toByteString();
+        } catch (IOException exception) {
+            throw new WharfException(SqlState.DATA_CORRUPTED, "file statistics cannot be parsed", exception);
+        }
+    }
+
     /** Returns the statistics by column id. */
     public static Map<Integer, ColumnStatistics> decodeStatistics(ByteString bytes) {
         return decodeStatistics(bytes, _ -> true);
@@ -94,6 +109,9 @@ public final class FileStatisticsEncoding {
 
     private static ColumnStatistics decodeColumn(FileStatistics.Column column) {
         SqlType type = DefinitionEncoding.decodeType(column.getType());
+        if (column.getBounds().isEmpty()) {
+            return new ColumnStatistics(null, null, Integer.MAX_VALUE, type, null);
+        }
         ColumnVector bounds =
                 RowBatchEncoding.decodeRows(column.getBounds(), List.of(type)).getColumn(0);
         return new ColumnStatistics(

@@ -15,11 +15,17 @@ import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.partial.PartialRowList;
+import io.wharf.table.partial.RowResolver;
+import io.wharf.table.proto.ObjectReference;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +49,10 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     private static final long BYTES_PER_KEY = 20;
 
     private final ChunkBuffer buffer;
+
+    /** Present in a partial chunk, whose buffer has only the key columns. */
+    private final @Nullable PartialRowList partialRows;
+
     private final ChunkKeyIndex keyIndex;
     private final KeyRange keyRange;
     private final long firstRowId;
@@ -53,6 +63,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     private MemoryChunk(
             ChunkBuffer buffer,
+            @Nullable PartialRowList partialRows,
             ChunkKeyIndex keyIndex,
             KeyRange keyRange,
             long firstRowId,
@@ -60,6 +71,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
             long sizeBytes,
             boolean sealed) {
         this.buffer = buffer;
+        this.partialRows = partialRows;
         this.keyIndex = keyIndex;
         this.keyRange = keyRange;
         this.firstRowId = firstRowId;
@@ -76,32 +88,83 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
             List<ColumnDefinition> columns,
             List<ColumnDefinition> keyColumns,
             LazyRows rows) {
+        return createEmpty(predecessor, firstRowId, columns, keyColumns).appendToBuffer(rows, null);
+    }
+
+    /** Returns a chunk of {@code rows}, which is not empty and retains {@code sizeBytes}. Their keys must need no read of a file. */
+    static MemoryChunk createPartialChunk(
+            @Nullable MemoryChunk predecessor,
+            long firstRowId,
+            List<ColumnDefinition> keyColumns,
+            List<PartialRow> rows,
+            long sizeBytes) {
+        return createEmpty(predecessor, firstRowId, keyColumns, keyColumns)
+                .appendToBuffer(
+                        LazyRows.wrapRows(RowResolver.readRows(rows, keyColumns)),
+                        new PartialRowList().appendRows(rows, sizeBytes));
+    }
+
+    /** Returns a chunk of committed {@code rows}, which may be older than {@code keyColumns}, and then inherit them. */
+    static MemoryChunk restorePartialChunk(long firstRowId, List<ColumnDefinition> keyColumns, List<PartialRow> rows) {
+        boolean storesKeys = rows.stream().allMatch(row -> keyColumns.stream().allMatch(row::storesColumn));
+        MemoryChunk chunk = createPartialChunk(
+                null, firstRowId, storesKeys ? keyColumns : List.of(), rows, PartialRow.estimateSizeBytes(rows));
+        return storesKeys ? chunk : (MemoryChunk) chunk.withKeyColumns(keyColumns);
+    }
+
+    private static MemoryChunk createEmpty(
+            @Nullable MemoryChunk predecessor,
+            long firstRowId,
+            List<ColumnDefinition> columns,
+            List<ColumnDefinition> keyColumns) {
         // After a chunk that filled up, the buffer need not grow in steps.
         int capacity = predecessor != null && predecessor.rowCount >= SEALING_ROW_COUNT ? FULL_CAPACITY : 0;
         ChunkBuffer buffer = new ChunkBuffer(columns, capacity, predecessor == null ? null : predecessor.buffer);
         ChunkKeyIndex keyIndex =
                 new ChunkKeyIndex(keyColumns, capacity, predecessor == null ? null : predecessor.keyIndex);
-        return new MemoryChunk(buffer, keyIndex, KeyRange.EMPTY, firstRowId, 0, 0, false).appendToBuffer(rows);
+        return new MemoryChunk(buffer, null, keyIndex, KeyRange.EMPTY, firstRowId, 0, 0, false);
     }
 
     /** Returns this chunk followed by {@code newRows}. If the buffer has grown past this chunk, it is copied. */
     MemoryChunk appendRows(LazyRows newRows) {
         synchronized (buffer) {
             if (buffer.getRowCount() == rowCount) {
-                return appendToBuffer(newRows);
+                return appendToBuffer(newRows, null);
             }
         }
         List<ColumnDefinition> columns = buffer.getDefinitions();
         return createChunk(
                         this, firstRowId, columns, keyIndex.getKeyColumns(), LazyRows.wrapRows(decodeColumns(columns)))
-                .appendToBuffer(newRows);
+                .appendToBuffer(newRows, null);
     }
 
-    private MemoryChunk appendToBuffer(LazyRows newRows) {
-        long newSizeBytes = buffer.appendRows(newRows);
+    /** Like {@link #appendRows}. The result is partial even if this chunk is not. */
+    MemoryChunk appendPartialRows(List<PartialRow> newRows, long newSizeBytes) {
+        List<ColumnDefinition> keyColumns = keyIndex.getKeyColumns();
+        if (partialRows != null) {
+            LazyRows keys = LazyRows.wrapRows(RowResolver.readRows(newRows, keyColumns));
+            synchronized (buffer) {
+                if (buffer.getRowCount() == rowCount) {
+                    return appendToBuffer(keys, partialRows.appendRows(newRows, newSizeBytes));
+                }
+            }
+        }
+        List<PartialRow> rows = new ArrayList<>(partialRows != null ? partialRows : PartialRow.referenceRows(this));
+        rows.addAll(newRows);
+        return createPartialChunk(
+                this,
+                firstRowId,
+                keyColumns,
+                rows,
+                (partialRows != null ? partialRows.getSizeBytes() : sizeBytes) + newSizeBytes);
+    }
+
+    private MemoryChunk appendToBuffer(LazyRows newRows, @Nullable PartialRowList allPartialRows) {
+        long newSizeBytes = buffer.appendRows(newRows) + (allPartialRows == null ? 0 : allPartialRows.getSizeBytes());
         KeyRange newRange =
                 keyRange.union(appendKeys(keyIndex, buffer.decodeColumns(newRows, keyIndex.getKeyColumns())));
-        return new MemoryChunk(buffer, keyIndex, newRange, firstRowId, buffer.getRowCount(), newSizeBytes, false);
+        return new MemoryChunk(
+                buffer, allPartialRows, keyIndex, newRange, firstRowId, buffer.getRowCount(), newSizeBytes, false);
     }
 
     /** Returns the range of the appended keys. */
@@ -139,19 +202,31 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
         List<ColumnDefinition> keyColumns = keyIndex.getKeyColumns();
         ChunkKeyIndex index = new ChunkKeyIndex(keyColumns, 0, null);
         MemoryChunk chunk = new MemoryChunk(
-                ChunkBuffer.wrapSpilledRows(columns, rows), index, keyRange, firstRowId, rowCount, sizeBytes, sealed);
-        index.setReloader(() -> new AppendableKeyIndex(chunk.rowCount)
-                .appendKeys(KeyBatch.encodeKeys(chunk.decodeColumns(keyColumns))));
+                ChunkBuffer.wrapSpilledRows(columns, rows),
+                null,
+                index,
+                keyRange,
+                firstRowId,
+                rowCount,
+                sizeBytes,
+                sealed);
+        index.setReloader(() -> chunk.buildKeyIndex(keyColumns));
         return chunk;
+    }
+
+    private AppendableKeyIndex.Snapshot buildKeyIndex(List<ColumnDefinition> keyColumns) {
+        return new AppendableKeyIndex(rowCount).appendKeys(KeyBatch.encodeKeys(decodeColumns(keyColumns)));
     }
 
     /** Returns the size of the buffer's columns on this node, decoded or not. */
     long measureHeapBytes() {
-        return buffer.measureHeapBytes();
+        return partialRows != null ? sizeBytes : buffer.measureHeapBytes();
     }
 
     MemoryChunk sealChunk() {
-        return sealed ? this : new MemoryChunk(buffer, keyIndex, keyRange, firstRowId, rowCount, sizeBytes, true);
+        return sealed
+                ? this
+                : new MemoryChunk(buffer, partialRows, keyIndex, keyRange, firstRowId, rowCount, sizeBytes, true);
     }
 
     /** Returns those of {@code columns} that a copy of this chunk needs: the stored ones and {@code keyColumns}. */
@@ -161,12 +236,60 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
                 .toList();
     }
 
+    public @Nullable PartialRowList findPartialRows() {
+        return partialRows;
+    }
+
+    /** Returns empty unless the chunk is partial, and see {@link PartialRowList#findRowsWithFileBases}. */
+    public Optional<List<PartialRow>> findRowsWithFileBases() {
+        return partialRows == null ? Optional.empty() : partialRows.findRowsWithFileBases();
+    }
+
+    @Override
+    public boolean isPartial() {
+        return partialRows != null;
+    }
+
+    @Override
+    public boolean inheritsColumn(ColumnDefinition column) {
+        return partialRows != null && partialRows.inheritsColumn(column) && buffer.findColumn(column) == null;
+    }
+
+    @Override
+    public boolean needsBaseRows(ColumnDefinition column) {
+        return partialRows != null && inheritsColumn(column) && !partialRows.isResolved(column);
+    }
+
+    @Override
+    public int estimateLargeValueBytes(ColumnDefinition column) {
+        return partialRows != null && inheritsColumn(column) ? partialRows.estimateLargeValueBytes(column) : 0;
+    }
+
+    @Override
+    public void addBaseObjects(List<ObjectReference> objects) {
+        if (partialRows != null) {
+            partialRows.addObjects(objects);
+        }
+    }
+
     public RowBatch readPositions(List<ColumnDefinition> columns, int[] positions) {
+        return partialRows != null
+                ? partialRows.readPositions(columns, positions)
+                : gatherRows(columns, positions, this::getColumn);
+    }
+
+    /** Like {@link #readPositions} for a chunk that is not partial. It is never refused, and is no reason to decode later rows as they arrive. */
+    RowBatch copyPositions(List<ColumnDefinition> columns, int[] positions) {
+        return gatherRows(columns, positions, column -> getVector(column, false));
+    }
+
+    private RowBatch gatherRows(
+            List<ColumnDefinition> columns, int[] positions, Function<ColumnDefinition, ColumnVector> columnReader) {
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (ColumnDefinition column : columns) {
             vectors.add(
                     storesColumn(column)
-                            ? getColumn(column).gather(positions, positions.length)
+                            ? columnReader.apply(column).gather(positions, positions.length)
                             : MissingValues.createVector(column, positions.length));
         }
         return new RowBatch(vectors, positions.length);
@@ -192,7 +315,9 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     private ColumnVector getVector(ColumnDefinition definition, boolean recordsRead) {
         ChunkBuffer.Column column = buffer.findColumn(definition);
         if (column == null) {
-            return MissingValues.createVector(definition, rowCount);
+            return partialRows != null
+                    ? partialRows.getColumn(definition)
+                    : MissingValues.createVector(definition, rowCount);
         }
         ColumnVector vector = recordsRead ? column.readView(rowCount) : column.buildView(rowCount);
         return TypeWidening.widenVector(
@@ -226,7 +351,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public boolean storesColumn(ColumnDefinition column) {
-        return buffer.findColumn(column) != null;
+        return partialRows != null || buffer.findColumn(column) != null;
     }
 
     @Override
@@ -270,6 +395,9 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public RowStream readColumns(List<ColumnDefinition> columns) {
+        if (partialRows != null && inheritsAnyColumn(columns)) {
+            return partialRows.readColumns(this, columns);
+        }
         List<ColumnDefinition> storedColumns =
                 columns.stream().filter(this::storesColumn).toList();
         return MissingValues.convertStream(RowStream.of(List.of(selectColumns(storedColumns))), storedColumns, columns);
@@ -278,8 +406,13 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     @Override
     public SegmentRows withKeyColumns(List<ColumnDefinition> keyColumns) {
         ChunkKeyIndex newIndex = new ChunkKeyIndex(keyColumns, 0, null);
+        if (inheritsAnyColumn(keyColumns)) {
+            // Applying a commit must read no data file.
+            newIndex.setReloader(() -> buildKeyIndex(keyColumns));
+            return new MemoryChunk(buffer, partialRows, newIndex, KeyRange.FULL, firstRowId, rowCount, sizeBytes, true);
+        }
         KeyRange newRange = appendKeys(newIndex, decodeColumns(keyColumns));
-        return new MemoryChunk(buffer, newIndex, newRange, firstRowId, rowCount, sizeBytes, true);
+        return new MemoryChunk(buffer, partialRows, newIndex, newRange, firstRowId, rowCount, sizeBytes, true);
     }
 
     @Override

@@ -221,4 +221,13 @@ public final class PagedMask implements DeletionMask {
             return pages[pageIndex];
         }
     }
+
+    /** Returns the mask of the {@code count} positions from {@code start}. */
+    public PagedMask sliceMask(int start, int count) {
+        Editor editor = EMPTY.createEditor();
+        for (int offset = 0; offset < count; offset += Long.SIZE) {
+            editor.setBits(offset, getBits(start + offset) & (-1L >>> Math.max(0, offset + Long.SIZE - count)));
+        }
+        return editor.build();
+    }
 }

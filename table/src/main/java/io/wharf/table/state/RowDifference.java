@@ -9,6 +9,7 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.write.TableErrors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -113,6 +114,11 @@ public final class RowDifference {
                 && segment.getRows() instanceof MemoryChunk chunk
                 && other.getRows() instanceof MemoryChunk otherChunk
                 && !chunk.getBufferIdentity().equals(otherChunk.getBufferIdentity())) {
+            if (chunk.isPartial() || otherChunk.isPartial()) {
+                return (int) IntStream.range(0, rowCount)
+                        .takeWhile(position -> haveEqualRows(chunk, otherChunk, position, table))
+                        .count();
+            }
             for (ColumnDefinition column : table.columns()) {
                 ColumnVector values = chunk.getColumn(column);
                 ColumnVector otherValues = otherChunk.getColumn(column);
@@ -124,5 +130,19 @@ public final class RowDifference {
             }
         }
         return rowCount;
+    }
+
+    private static boolean haveEqualRows(MemoryChunk chunk, MemoryChunk other, int position, TableDefinition table) {
+        PartialRowList rows = chunk.findPartialRows();
+        PartialRowList otherRows = other.findPartialRows();
+        int[] positions = {position};
+        return (rows != null && otherRows != null && rows.get(position).hasSameBaseAndValues(otherRows.get(position)))
+                || Arrays.deepEquals(
+                        chunk.readPositions(table.columns(), positions)
+                                .getRow(0)
+                                .toArray(),
+                        other.readPositions(table.columns(), positions)
+                                .getRow(0)
+                                .toArray());
     }
 }

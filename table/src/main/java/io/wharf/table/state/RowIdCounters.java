@@ -2,15 +2,31 @@ package io.wharf.table.state;
 
 import io.wharf.table.RowIdSpace;
 
-/** The next row id of each {@link RowIdSpace} of one table. */
-public record RowIdCounters(long nextInlineId, long nextUpdatedId, long nextBulkId, long nextStagedId) {
+/**
+ * The next row id of each {@link RowIdSpace} of one table.
+ *
+ * @param endFinalPartialId an update replaces a partial row with a lower id by a complete one, and so releases its base
+ */
+public record RowIdCounters(
+        long nextInlineId,
+        long nextUpdatedId,
+        long nextPartialId,
+        long nextBulkId,
+        long nextStagedId,
+        long endFinalPartialId) {
     static final RowIdCounters INITIAL = new RowIdCounters(
-            RowIdSpace.INLINE.firstId, RowIdSpace.UPDATED.firstId, RowIdSpace.BULK.firstId, RowIdSpace.STAGED.firstId);
+            RowIdSpace.INLINE.firstId,
+            RowIdSpace.UPDATED.firstId,
+            RowIdSpace.PARTIAL.firstId,
+            RowIdSpace.BULK.firstId,
+            RowIdSpace.STAGED.firstId,
+            RowIdSpace.PARTIAL.firstId);
 
     public long getNextId(RowIdSpace space) {
         return switch (space) {
             case INLINE -> nextInlineId;
             case UPDATED -> nextUpdatedId;
+            case PARTIAL -> nextPartialId;
             case BULK -> nextBulkId;
             case STAGED -> nextStagedId;
         };
@@ -20,11 +36,21 @@ public record RowIdCounters(long nextInlineId, long nextUpdatedId, long nextBulk
         return new RowIdCounters(
                 space == RowIdSpace.INLINE ? nextId : nextInlineId,
                 space == RowIdSpace.UPDATED ? nextId : nextUpdatedId,
+                space == RowIdSpace.PARTIAL ? nextId : nextPartialId,
                 space == RowIdSpace.BULK ? nextId : nextBulkId,
-                space == RowIdSpace.STAGED ? nextId : nextStagedId);
+                space == RowIdSpace.STAGED ? nextId : nextStagedId,
+                endFinalPartialId);
     }
 
     RowIdCounters advanceCounter(RowIdSpace space, int rowCount) {
         return withNextId(space, getNextId(space) + rowCount);
+    }
+
+    RowIdCounters finalizePartialRows() {
+        return new RowIdCounters(nextInlineId, nextUpdatedId, nextPartialId, nextBulkId, nextStagedId, nextPartialId);
+    }
+
+    public boolean isFinalPartialId(long rowId) {
+        return rowId >= RowIdSpace.PARTIAL.firstId && rowId < endFinalPartialId;
     }
 }

@@ -11,6 +11,7 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
 import java.util.ArrayList;
@@ -110,6 +111,13 @@ final class SegmentRealignment {
     }
 
     private static MemoryChunk copyRange(TableState table, MemoryChunk chunk, int startPosition, int endPosition) {
+        PartialRowList partialRows = chunk.findPartialRows();
+        if (partialRows != null) {
+            return MemoryChunk.restorePartialChunk(
+                    chunk.getFirstRowId() + startPosition,
+                    table.getKeyColumns(),
+                    partialRows.subList(startPosition, endPosition));
+        }
         List<ColumnDefinition> columns =
                 chunk.listCopiedColumns(table.getDefinition().columns(), table.getKeyColumns());
         RowBatch rows = chunk.decodeColumns(columns)

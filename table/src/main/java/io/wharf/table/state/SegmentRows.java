@@ -7,6 +7,7 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.proto.ObjectReference;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -33,4 +34,7 @@ public sealed interface SegmentRows permits StoredFile, MemoryChunk {
 
     /** Returns whether a position that both instances have holds the same row in both. */
     boolean hasSamePositions(SegmentRows other);
+
+    /** Adds the data files from which the rows inherit. */
+    void addBaseObjects(List<ObjectReference> objects);
 }

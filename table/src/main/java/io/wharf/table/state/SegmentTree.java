@@ -103,6 +103,17 @@ public final class SegmentTree {
         return segments;
     }
 
+    boolean hasPartialRows() {
+        return root != null && root.hasPartialRows;
+    }
+
+    public List<TableSegment> listPartialSegments() {
+        List<TableSegment> segments = new ArrayList<>();
+        collectSegments(root, 0, Long.MAX_VALUE, node -> node.hasPartialRows, segments);
+        segments.removeIf(segment -> !segment.asSegment().data().isPartial());
+        return segments;
+    }
+
     /** Returns the last segment whose first row id is at most {@code rowId}. */
     @Nullable
     public TableSegment findFloor(long rowId) {
@@ -372,6 +383,7 @@ public final class SegmentTree {
         final @Nullable Node right;
         final int size;
         final long memoryBytes;
+        final boolean hasPartialRows;
         final long tailHeapBytes;
         final long metadataBytes;
         final int sharedPagesHash;
@@ -395,6 +407,9 @@ public final class SegmentTree {
             this.left = left;
             this.right = right;
             size = getSize(left) + 1 + getSize(right);
+            hasPartialRows = segment.asSegment().data().isPartial()
+                    || (left != null && left.hasPartialRows)
+                    || (right != null && right.hasPartialRows);
             memoryBytes = getMemoryBytes(left) + segment.getMemoryBytes() + getMemoryBytes(right);
             tailHeapBytes = getTailHeapBytes(left) + segment.getTailHeapBytes() + getTailHeapBytes(right);
             metadataBytes = getMetadataBytes(left) + segment.getMetadataBytes() + getMetadataBytes(right);

@@ -23,6 +23,9 @@ import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.key.ProbeKeys;
+import io.wharf.table.parquet.ParquetWriter;
+import io.wharf.table.partial.BaseFiles;
+import io.wharf.table.partial.PartialFile;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A data file with its row ids, as part of a table that has the given key columns. */
@@ -50,6 +54,7 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     private volatile @Nullable CachedObject keyIndexEntry;
     private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
+    private volatile @Nullable BaseFiles bases;
 
     public StoredFile(
             TableStorage storage, DataFileDescriptor descriptor, RowIdSet rowIds, List<ColumnDefinition> keyColumns) {
@@ -58,6 +63,15 @@ public final class StoredFile implements DataFile, SegmentRows {
         this.rowIds = rowIds;
         this.keyColumns = keyColumns;
         keyRange = getKeyRange(descriptor, keyColumns);
+    }
+
+    /** Returns a file that only serves as a base of partial rows. {@code statistics} is the decoded form of those of {@code descriptor}. */
+    public static StoredFile createBase(
+            TableStorage storage, DataFileDescriptor descriptor, Map<Integer, ColumnStatistics> statistics) {
+        StoredFile file =
+                new StoredFile(storage, descriptor, RowIdSet.createRange(0, descriptor.getRowCount()), List.of());
+        file.statistics = new SoftReference<>(statistics);
+        return file;
     }
 
     static KeyRange getKeyRange(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
@@ -91,11 +105,13 @@ public final class StoredFile implements DataFile, SegmentRows {
         Map<Integer, ColumnStatistics> statisticsById =
                 FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
         return table.columns().stream().allMatch(column -> {
-            ColumnStatistics statistics = statisticsById.get(column.id());
+            ColumnStatistics statistics =
+                    statisticsById.getOrDefault(column.id(), statisticsById.get(PartialFile.getSparseId(column.id())));
             return statistics == null || TypeWidening.isWidening(statistics.storedType(), column.type());
         });
     }
 
+    /** Adds the objects that were uploaded with the file, and so not its bases. */
     public static void addObjects(DataFileDescriptor descriptor, List<ObjectReference> objects) {
         objects.add(descriptor.getObject());
         if (descriptor.getIndexesCount() > 0) {
@@ -200,7 +216,44 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public @Nullable ColumnStatistics findStatistics(int columnId) {
-        return decodeStatistics().get(columnId);
+        return completeStatistics(columnId, decodeStatistics().get(columnId));
+    }
+
+    private @Nullable ColumnStatistics completeStatistics(int columnId, @Nullable ColumnStatistics stored) {
+        return stored == null && isPartial() && PartialFile.isTableColumn(columnId) ? ColumnStatistics.UNKNOWN : stored;
+    }
+
+    @Override
+    public boolean isPartial() {
+        return descriptor.hasBases();
+    }
+
+    @Override
+    public boolean inheritsColumn(ColumnDefinition column) {
+        return isPartial() && !decodeStatistics().containsKey(column.id());
+    }
+
+    @Override
+    public long estimateBasePageRows(Predicate<String> isCounted) {
+        return descriptor.getBases().getFilesList().stream()
+                .filter(base -> isCounted.test(base.getFile().getObject().getKey()))
+                .mapToLong(base -> Math.min(
+                        base.getFile().getRowCount(), (long) base.getReferenceCount() * ParquetWriter.PAGE_ROW_COUNT))
+                .sum();
+    }
+
+    public BaseFiles getBases() {
+        BaseFiles decoded = bases;
+        if (decoded == null) {
+            decoded = new BaseFiles(storage, descriptor.getBases());
+            bases = decoded;
+        }
+        return decoded;
+    }
+
+    @Override
+    public void addBaseObjects(List<ObjectReference> objects) {
+        BaseFiles.addObjects(descriptor, objects);
     }
 
     public int countColumns() {
@@ -226,8 +279,10 @@ public final class StoredFile implements DataFile, SegmentRows {
     ColumnStatistics readStatistics(int columnId) {
         return findDecodedStatistics() != null
                 ? findStatistics(columnId)
-                : FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == columnId)
-                        .get(columnId);
+                : completeStatistics(
+                        columnId,
+                        FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == columnId)
+                                .get(columnId));
     }
 
     @Override

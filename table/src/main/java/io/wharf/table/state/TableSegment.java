@@ -12,6 +12,7 @@ import io.wharf.table.key.FilterMembership;
 import io.wharf.table.proto.SegmentRecord;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows and the deletion mask of a {@link Segment}, with operations on row ids. Immutable; compared by identity. */
@@ -83,7 +84,7 @@ public final class TableSegment {
     /** Returns the heap of a file's descriptor, row ids and unshared mask pages, or 0 for unflushed rows. */
     long getMetadataBytes() {
         return rows instanceof StoredFile file
-                ? BYTES_PER_FILE
+                ? BYTES_PER_FILE * (1 + file.getDescriptor().getBases().getFilesCount())
                         + file.getDescriptor().getSerializedSize()
                         + mask.getHeapBytes()
                         + rows.getRowIds().getHeapBytes()
@@ -92,7 +93,10 @@ public final class TableSegment {
 
     /** Returns this segment with its unflushed rows on the disk of {@code storage}, if they have {@code minBytes}. */
     TableSegment spillRows(TableStorage storage, long minBytes) {
-        return rows instanceof MemoryChunk chunk && !chunk.isSpilled() && chunk.getSizeBytes() >= minBytes
+        return rows instanceof MemoryChunk chunk
+                        && !chunk.isSpilled()
+                        && !chunk.isPartial()
+                        && chunk.getSizeBytes() >= minBytes
                 ? withRows(chunk.spillChunk(storage.getOptions().directory()))
                 : this;
     }
@@ -112,6 +116,10 @@ public final class TableSegment {
 
     public TableSegment withRows(SegmentRows newRows) {
         return new TableSegment(newRows, mask);
+    }
+
+    public IntStream streamLivePositions(int start, int end) {
+        return IntStream.range(start, end).filter(position -> !mask.isDeleted(position));
     }
 
     /** Adds the ids of the live rows to {@code output}. */

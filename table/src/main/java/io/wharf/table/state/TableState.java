@@ -19,6 +19,7 @@ import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
+import io.wharf.table.partial.PartialRow;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.TableCounters;
 import java.util.AbstractList;
@@ -68,8 +69,10 @@ public final class TableState implements TableSnapshot {
         return new RowIdCounters(
                 stored.getNextInlineRowId(),
                 RowIdSpace.UPDATED.firstId + stored.getUpdatedRowCount(),
+                RowIdSpace.PARTIAL.firstId + stored.getPartialRowCount(),
                 stored.getNextBulkRowId(),
-                RowIdSpace.STAGED.firstId);
+                RowIdSpace.STAGED.firstId,
+                RowIdSpace.PARTIAL.firstId + stored.getFinalPartialRowCount());
     }
 
     public TableCounters encodeCounters() {
@@ -77,6 +80,8 @@ public final class TableState implements TableSnapshot {
                 .setChangeCount(changeCount)
                 .setNextInlineRowId(counters.nextInlineId())
                 .setUpdatedRowCount(counters.nextUpdatedId() - RowIdSpace.UPDATED.firstId)
+                .setPartialRowCount(counters.nextPartialId() - RowIdSpace.PARTIAL.firstId)
+                .setFinalPartialRowCount(counters.endFinalPartialId() - RowIdSpace.PARTIAL.firstId)
                 .setNextBulkRowId(counters.nextBulkId())
                 .build();
     }
@@ -150,6 +155,7 @@ public final class TableState implements TableSnapshot {
             segments.findKeys(lookup, RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
         }
         segments.findKeys(lookup, RowIdSpace.UPDATED.firstId, RowIdSpace.UPDATED.endId);
+        segments.findKeys(lookup, RowIdSpace.PARTIAL.firstId, RowIdSpace.PARTIAL.endId);
         segments.findKeys(lookup, RowIdSpace.INLINE.firstId, RowIdSpace.INLINE.endId);
         segments.findKeys(lookup, RowIdSpace.BULK.firstId, RowIdSpace.BULK.endId);
         return lookup.getAddresses();
@@ -175,6 +181,16 @@ public final class TableState implements TableSnapshot {
 
     public List<ColumnDefinition> getKeyColumns() {
         return schema.keyColumns;
+    }
+
+    /** Returns whether the table has partial rows, or a counter of them. */
+    boolean usesPartialRows() {
+        return counters.nextPartialId() != RowIdSpace.PARTIAL.firstId || hasPartialRows();
+    }
+
+    @Override
+    public boolean hasPartialRows() {
+        return segments.hasPartialRows();
     }
 
     public boolean hasPrimaryKey() {
@@ -250,6 +266,11 @@ public final class TableState implements TableSnapshot {
         }
         TableSegment last = findLastChunk(space);
         MemoryChunk chunk = last == null ? null : (MemoryChunk) last.getRows();
+        if (chunk != null && chunk.isPartial() && !chunk.isSealed()) {
+            // Only a transaction's chunk has both kinds of rows.
+            MemoryChunk base = MemoryChunk.createChunk(null, 0, getDefinition().columns(), List.of(), rows);
+            return appendPartialRows(space, PartialRow.referenceRows(base), base.getSizeBytes());
+        }
         TableSegment appended = last != null && chunk != null && !chunk.isSealed()
                 ? last.withRows(chunk.appendRows(rows))
                 : new TableSegment(
@@ -264,6 +285,28 @@ public final class TableState implements TableSnapshot {
                 schema,
                 segments.putSegment(appended),
                 counters.advanceCounter(space, rows.rowCount()),
+                changeCount,
+                indexes);
+    }
+
+    /** Like {@link #appendRows}. Each of {@code rows} stores its key. */
+    public TableState appendPartialRows(RowIdSpace space, List<PartialRow> rows) {
+        return rows.isEmpty() ? this : appendPartialRows(space, rows, PartialRow.estimateSizeBytes(rows));
+    }
+
+    private TableState appendPartialRows(RowIdSpace space, List<PartialRow> rows, long sizeBytes) {
+        TableSegment last = findLastChunk(space);
+        MemoryChunk chunk = last == null ? null : (MemoryChunk) last.getRows();
+        TableSegment appended = last != null && chunk != null && !chunk.isSealed()
+                ? last.withRows(chunk.appendPartialRows(rows, sizeBytes))
+                : new TableSegment(
+                        MemoryChunk.createPartialChunk(
+                                chunk, counters.getNextId(space), schema.keyColumns, rows, sizeBytes),
+                        PagedMask.EMPTY);
+        return new TableState(
+                schema,
+                segments.putSegment(appended),
+                counters.advanceCounter(space, rows.size()),
                 changeCount,
                 indexes);
     }
@@ -331,7 +374,10 @@ public final class TableState implements TableSnapshot {
 
     /** Seals the open chunk of each space. */
     TableState sealChunks() {
-        return sealChunk(RowIdSpace.INLINE).sealChunk(RowIdSpace.UPDATED).sealChunk(RowIdSpace.STAGED);
+        return sealChunk(RowIdSpace.INLINE)
+                .sealChunk(RowIdSpace.UPDATED)
+                .sealChunk(RowIdSpace.PARTIAL)
+                .sealChunk(RowIdSpace.STAGED);
     }
 
     private TableState sealChunk(RowIdSpace space) {

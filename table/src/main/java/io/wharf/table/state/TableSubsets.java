@@ -94,7 +94,12 @@ public final class TableSubsets {
         return table.withTree(tree)
                 .withCounters(
                         new RowIdCounters(
-                                RowIdSpace.INLINE.endId, RowIdSpace.UPDATED.endId, RowIdSpace.BULK.endId, nextStagedId),
+                                RowIdSpace.INLINE.endId,
+                                RowIdSpace.UPDATED.endId,
+                                RowIdSpace.PARTIAL.endId,
+                                RowIdSpace.BULK.endId,
+                                nextStagedId,
+                                RowIdSpace.PARTIAL.firstId),
                         0);
     }
 

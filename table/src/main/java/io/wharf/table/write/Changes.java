@@ -10,6 +10,7 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexBuild;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.TableIndexes;
+import io.wharf.table.partial.BaseFiles;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.RelationRecord;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,9 +42,15 @@ public final class Changes {
         return createBuilder().addSealedTableIds(tableId).build();
     }
 
+    /** Like {@link #createSealTail}, and lets no later update inherit the bases of the table's inline partial rows. */
+    public static TransactionChanges createFinalizePartialRows(long tableId) {
+        return finishCommit(createBuilder().addSealedTableIds(tableId).addFinalizedTableIds(tableId));
+    }
+
     /**
      * Writes the live rows of {@code segments} to new files, and returns the commit that replaces them. It conflicts only
      * if the table is altered, truncated or dropped, or another rewrite takes one of the segments. After 53100, it deletes its files.
+     * Partial rows stay partial if all segments of their {@link RowIdSpace} are.
      *
      * @param segments segments of the table in {@code state}, consecutive within each {@link RowIdSpace};
      *     those in memory must be sealed
@@ -54,11 +62,26 @@ public final class Changes {
     /** Returns a task that does what {@link #rewriteSegments} does, without a reference to {@code state}. */
     public static Supplier<TransactionChanges> prepareRewrite(
             DatabaseState state, long tableId, List<Segment> segments) {
+        return prepareRewrite(
+                state,
+                tableId,
+                segments,
+                inputs -> inputs.stream().allMatch(input -> input.data().isPartial()));
+    }
+
+    /** Like {@link #prepareRewrite}, but writes complete files, and so releases the bases of partial rows. */
+    public static Supplier<TransactionChanges> prepareMaterialization(
+            DatabaseState state, long tableId, List<Segment> segments) {
+        return prepareRewrite(state, tableId, segments, _ -> false);
+    }
+
+    private static Supplier<TransactionChanges> prepareRewrite(
+            DatabaseState state, long tableId, List<Segment> segments, Predicate<List<Segment>> keepsPartialRows) {
         List<Function<RewriteUploads, Rewrite>> rewrites = segments.stream()
                 .collect(Collectors.groupingBy(RowIdSpace::findSpace, TreeMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(inputs -> SegmentRewriter.prepareRewrite(state, tableId, inputs))
+                .map(inputs -> SegmentRewriter.prepareRewrite(state, tableId, inputs, keepsPartialRows.test(inputs)))
                 .toList();
         TransactionChanges.Builder changes = startMaintenance(state, tableId);
         List<IndexBuild> indexBuilds = new IndexMaintenance(state, tableId).prepareFlush(segments);
@@ -100,6 +123,7 @@ public final class Changes {
                     versions.add(file.getSourceVersion());
                 }
             }
+            versions.addAll(write.getBaseVersionsList());
         }
         return versions;
     }
@@ -117,6 +141,7 @@ public final class Changes {
             objects.addAll(write.getDeleteFilesList());
             if (includesShared) {
                 objects.addAll(TableIndexes.listObjects(write.getSourceIndexesList()));
+                write.getFilesList().forEach(file -> BaseFiles.addObjects(file.getFile(), objects));
             }
         }
         for (IndexEdit edit : changes.getIndexEditsList()) {
@@ -194,6 +219,22 @@ public final class Changes {
                     || write.getFilesList().stream()
                             .anyMatch(file -> file.getFile().getIndexesCount() > 0);
         }
+        if (hasPartialRows(changes)) {
+            return changes.setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES)
+                    .build();
+        }
         return (hasIndexes ? changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES) : changes).build();
+    }
+
+    private static boolean hasPartialRows(TransactionChanges.Builder changes) {
+        boolean hasPartialRows = changes.getFinalizedTableIdsCount() > 0;
+        for (TableWrite write : changes.getWritesList()) {
+            hasPartialRows |= write.hasPartialRows() || write.getBaseVersionsCount() > 0;
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            hasPartialRows |= rewrite.getOutputsList().stream()
+                    .anyMatch(output -> output.getFile().hasBases());
+        }
+        return hasPartialRows;
     }
 }

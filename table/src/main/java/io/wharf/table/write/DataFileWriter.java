@@ -1,6 +1,6 @@
 package io.wharf.table.write;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
@@ -11,6 +11,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.ColumnLists;
+import io.wharf.table.MemoryRows;
 import io.wharf.table.TableStorage;
 import io.wharf.table.cache.ParquetFileCache;
 import io.wharf.table.index.IndexLayout;
@@ -20,25 +21,39 @@ import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.parquet.EncodedRowGroup;
 import io.wharf.table.parquet.ParquetWriter;
+import io.wharf.table.partial.ColumnSet;
+import io.wharf.table.partial.FileContent;
+import io.wharf.table.partial.PartialFile;
+import io.wharf.table.partial.PartialFileBuilder;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.FileStatisticsEncoding;
+import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a sequence of rows into data files, which workers encode, index and upload while more rows arrive. */
 final class DataFileWriter implements AutoCloseable {
     private static final long MIN_FILE_MEMORY_BYTES = 8L << 20;
     private static final long MAX_FILE_MEMORY_BYTES = 192L << 20;
+
+    /** Beyond any inline limit. Partial rows of this size are converted to the smaller columnar form. */
+    private static final long MAX_PARTIAL_ROW_BYTES = 8L << 20;
+
+    private static final int COMPLETED_BATCH_ROW_COUNT = 1024;
 
     private final UploadScope scope;
     private final TableStorage storage;
@@ -53,6 +68,9 @@ final class DataFileWriter implements AutoCloseable {
     private List<RowBatch> bufferedBatches = new ArrayList<>();
     private int bufferedRowCount;
     private long bufferedBytes;
+    private List<PartialRow> partialRows = new ArrayList<>();
+    private long partialRowBytes;
+    private @Nullable PartialFileBuilder partialFile;
     private volatile boolean closed;
 
     DataFileWriter(UploadScope scope, TableDefinition table, RewriteUploads uploads) {
@@ -91,19 +109,98 @@ final class DataFileWriter implements AutoCloseable {
         bufferedRowCount += rows.rowCount();
         long sizeBytes = rows.getSizeBytes();
         bufferedBytes += sizeBytes;
-        long byteLimit = storage.addUnendedFileBytes(sizeBytes) ? MIN_FILE_MEMORY_BYTES : MAX_FILE_MEMORY_BYTES;
-        if (bufferedRowCount >= storage.getOptions().fileRowCount() || bufferedBytes >= byteLimit) {
-            endFile();
+        if (addFileBytes(sizeBytes, bufferedRowCount, bufferedBytes)) {
+            endCompleteFile();
             var _ = files.getLast().thenAccept(fullFileListener);
         }
     }
 
-    boolean hasRows() {
-        return bufferedRowCount > 0 || !files.isEmpty();
+    /** Counts {@code addedBytes} for a file that now has {@code rowCount} rows of {@code sizeBytes}. Returns whether it is full. */
+    private boolean addFileBytes(long addedBytes, int rowCount, long sizeBytes) {
+        long byteLimit = storage.addUnendedFileBytes(addedBytes) ? MIN_FILE_MEMORY_BYTES : MAX_FILE_MEMORY_BYTES;
+        return rowCount >= storage.getOptions().fileRowCount() || sizeBytes >= byteLimit;
     }
 
+    /** Like {@link #appendRows}. The rows whose bases are files go, in order, to partial files, and the others to complete ones. */
+    void appendPartialRows(List<PartialRow> rows) {
+        // A commit cannot name an uncommitted base.
+        List<PartialRow> keptRows = completeRows(
+                rows, row -> row.replacedRowId() == PartialRow.NO_ROW_ID && row.base() instanceof MemoryRows);
+        partialRows.addAll(keptRows);
+        partialRowBytes += PartialRow.estimateSizeBytes(keptRows);
+        if (partialRowBytes >= MAX_PARTIAL_ROW_BYTES
+                || partialRows.size() >= storage.getOptions().fileRowCount()) {
+            convertPartialRows();
+        }
+    }
+
+    /** Appends with all their values those of {@code rows} that {@code isCompleted} accepts, and returns the others. */
+    List<PartialRow> completeRows(List<PartialRow> rows, Predicate<PartialRow> isCompleted) {
+        if (rows.stream().noneMatch(isCompleted)) {
+            return rows;
+        }
+        Lists.partition(rows.stream().filter(isCompleted).toList(), COMPLETED_BATCH_ROW_COUNT)
+                .forEach(batch -> appendRows(RowResolver.readRows(batch, table.columns())));
+        return rows.stream().filter(isCompleted.negate()).toList();
+    }
+
+    /** Appends the live rows of {@code segment}. Those of a partial one stay partial if {@code keepsPartialRows}. */
+    void appendLiveRows(TableSegment segment, boolean keepsPartialRows) {
+        if (segment.getLiveRowCount() == 0) {
+            return;
+        }
+        if (!keepsPartialRows || !segment.asSegment().data().isPartial()) {
+            try (RowStream rows = segment.readLiveRows(table.columns())) {
+                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                    appendRows(batch);
+                }
+            }
+            return;
+        }
+        for (int start = 0; start < segment.getRowCount(); start += ParquetWriter.PAGE_ROW_COUNT) {
+            IntStream positions = segment.streamLivePositions(
+                    start, Math.min(segment.getRowCount(), start + ParquetWriter.PAGE_ROW_COUNT));
+            appendPartialRows(
+                    switch (segment.getRows()) {
+                        case StoredFile file ->
+                            new PartialFile(file).readPartialRows(table.columns(), positions.toArray());
+                        case MemoryChunk chunk ->
+                            Objects.requireNonNull(chunk.findPartialRows()).selectRows(positions);
+                    });
+        }
+    }
+
+    private void convertPartialRows() {
+        ColumnSet.Interner interner = new ColumnSet.Interner();
+        List<PartialRow> mergedRows =
+                partialRows.stream().map(row -> row.skipMemoryBase(interner)).toList();
+        partialRows = new ArrayList<>();
+        partialRowBytes = 0;
+        List<PartialRow> rows = completeRows(mergedRows, row -> row.base() instanceof MemoryRows);
+        if (rows.isEmpty()) {
+            return;
+        }
+        PartialFileBuilder file = Objects.requireNonNullElseGet(partialFile, () -> new PartialFileBuilder(table));
+        partialFile = file;
+        long oldBytes = file.getSizeBytes();
+        file.addRows(rows);
+        if (addFileBytes(file.getSizeBytes() - oldBytes, file.getRowCount(), file.getSizeBytes())) {
+            endPartialFile();
+            var _ = files.getLast().thenAccept(fullFileListener);
+        }
+    }
+
+    List<PartialRow> getBufferedPartialRows() {
+        return partialRows;
+    }
+
+    boolean hasRows() {
+        return getBufferedRowCount() > 0 || getFileCount() > 0;
+    }
+
+    /** Counts an unended partial file too, whose rows can no longer be committed inline. */
     int getFileCount() {
-        return files.size();
+        return files.size() + (partialFile == null ? 0 : 1);
     }
 
     List<RowBatch> getBufferedBatches() {
@@ -111,11 +208,11 @@ final class DataFileWriter implements AutoCloseable {
     }
 
     int getBufferedRowCount() {
-        return bufferedRowCount;
+        return bufferedRowCount + partialRows.size();
     }
 
     long getBufferedBytes() {
-        return bufferedBytes;
+        return bufferedBytes + partialRowBytes;
     }
 
     /** Writes the buffered rows too, and returns all files in order once they are uploaded. */
@@ -128,23 +225,50 @@ final class DataFileWriter implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        takeBufferedBatches();
+        discardBufferedBatches();
+        discardPartialFile();
     }
 
-    /** Ends the current file, unless it has no rows. */
+    /** Ends the current files, unless they have no rows. */
     void endFile() {
-        if (bufferedRowCount == 0) {
-            return;
+        convertPartialRows();
+        endCompleteFile();
+        endPartialFile();
+    }
+
+    private void endCompleteFile() {
+        if (bufferedRowCount > 0) {
+            startFile(new FileContent(table.columns(), bufferedBatches, bufferedBatches, null), bufferedBytes);
+            discardBufferedBatches();
         }
+    }
+
+    private void endPartialFile() {
+        if (partialFile != null) {
+            startFile(partialFile.buildContent(), partialFile.getSizeBytes());
+            discardPartialFile();
+        }
+    }
+
+    private void discardPartialFile() {
+        if (partialFile != null) {
+            storage.addUnendedFileBytes(-partialFile.getSizeBytes());
+            partialFile = null;
+        }
+    }
+
+    private void startFile(FileContent content, long sizeBytes) {
         files.stream().filter(CompletableFuture::isCompletedExceptionally).forEach(FutureResults::awaitResult);
-        Runnable releaseBuffer = storage.reserveWriteBuffer(bufferedBytes);
-        int rowCount = bufferedRowCount;
-        List<RowBatch> batches = takeBufferedBatches();
+        Runnable releaseBuffer = storage.reserveWriteBuffer(sizeBytes);
+        List<RowBatch> batches = content.tableBatches();
+        int rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
         // The key index is the longest single step, so it starts first.
         CompletableFuture<Optional<KeyIndexDescriptor>> indexing = submitStep(() -> writeKeyIndex(batches));
         CompletableFuture<DataFileDescriptor.Builder> encoding = submitStep(() -> new ParquetWriter(
-                        ParquetFileCache.listColumnNames(table.columns()), table.getColumnTypes(), batches))
-                .thenCompose(writer -> writeFile(writer, batches));
+                        ParquetFileCache.listColumnNames(content.columns()),
+                        ColumnLists.listColumnTypes(content.columns()),
+                        content.batches()))
+                .thenCompose(writer -> writeFile(writer, content));
         for (IndexLayout layout : writesRuns ? IndexLayout.listLayouts(table) : List.<IndexLayout>of()) {
             if (!layout.isPrimaryKey() && layout.isWritable(storage)) {
                 encoding = encoding.thenCombine(
@@ -166,14 +290,11 @@ final class DataFileWriter implements AutoCloseable {
                 .whenComplete((_, _) -> releaseBuffer.run()));
     }
 
-    @CanIgnoreReturnValue
-    private List<RowBatch> takeBufferedBatches() {
-        List<RowBatch> batches = bufferedBatches;
+    private void discardBufferedBatches() {
         bufferedBatches = new ArrayList<>();
         storage.addUnendedFileBytes(-bufferedBytes);
         bufferedRowCount = 0;
         bufferedBytes = 0;
-        return batches;
     }
 
     private <T> CompletableFuture<T> submitStep(Supplier<T> step) {
@@ -187,9 +308,10 @@ final class DataFileWriter implements AutoCloseable {
     }
 
     /** Row groups are encoded in parallel, so that a statement does not wait for one worker to encode its last file. */
-    private CompletableFuture<DataFileDescriptor.Builder> writeFile(ParquetWriter writer, List<RowBatch> batches) {
-        long chunkBytes = IntStream.range(0, table.columns().size())
-                        .mapToLong(index -> measureColumn(batches, index))
+    private CompletableFuture<DataFileDescriptor.Builder> writeFile(ParquetWriter writer, FileContent content) {
+        List<RowBatch> batches = content.batches();
+        long chunkBytes = IntStream.range(0, content.columns().size())
+                        .mapToLong(content::measureColumn)
                         .max()
                         .orElse(0)
                 / writer.getRowGroupCount();
@@ -201,16 +323,17 @@ final class DataFileWriter implements AutoCloseable {
                 .thenCompose(_ -> storage.getTransferWorkers().submitTask(() -> {
                     List<EncodedRowGroup> rowGroups =
                             encodings.stream().map(CompletableFuture::join).toList();
-                    return DataFileDescriptor.newBuilder()
+                    DataFileDescriptor.Builder descriptor = DataFileDescriptor.newBuilder();
+                    return (content.bases() == null ? descriptor : descriptor.setBases(content.bases()))
                             .setObject(uploadObject("parquet", output -> writer.writeFile(output, rowGroups)))
                             .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
                             .setRowCount(batches.stream()
                                     .mapToInt(RowBatch::rowCount)
                                     .sum())
                             .setPaged(true)
-                            .putAllLargeValueBytes(measureLargeValues(batches))
+                            .putAllLargeValueBytes(content.measureLargeValues())
                             .setStatistics(FileStatisticsEncoding.computeStatistics(
-                                    table.columns(),
+                                    content.columns(),
                                     batches,
                                     rowGroups.stream()
                                             .map(EncodedRowGroup::getBounds)
@@ -223,24 +346,6 @@ final class DataFileWriter implements AutoCloseable {
         ObjectReference object = storage.createObject(scope.createDataKey(extension), writer);
         uploadedKeyListener.accept(object.getKey());
         return object;
-    }
-
-    private Map<Integer, Integer> measureLargeValues(List<RowBatch> batches) {
-        Map<Integer, Integer> meanBytesById = new TreeMap<>();
-        int rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
-        for (int index = 0; index < table.columns().size(); index++) {
-            long sizeBytes = measureColumn(batches, index);
-            if (sizeBytes / rowCount >= StoredFile.MIN_LARGE_VALUE_BYTES) {
-                meanBytesById.put(table.columns().get(index).id(), (int) (sizeBytes / rowCount));
-            }
-        }
-        return meanBytesById;
-    }
-
-    private static long measureColumn(List<RowBatch> batches, int columnIndex) {
-        return batches.stream()
-                .mapToLong(batch -> batch.getColumn(columnIndex).getSizeBytes())
-                .sum();
     }
 
     private Optional<KeyIndexDescriptor> writeKeyIndex(List<RowBatch> batches) {

@@ -74,7 +74,10 @@ public final class PartAssembler {
                 .toList();
         try (DataFileWriter writer = new DataFileWriter(scope, table)) {
             for (MemoryChunk chunk : chunks) {
-                writer.appendRows(chunk.selectColumns(table.columns()));
+                chunk.findRowsWithFileBases()
+                        .ifPresentOrElse(
+                                writer::appendPartialRows,
+                                () -> writer.appendRows(chunk.selectColumns(table.columns())));
                 writer.endFile();
             }
             List<DataFileDescriptor> files = writer.finishFiles();
@@ -195,7 +198,12 @@ public final class PartAssembler {
     public Workspace finishWrite() {
         new UniqueChecks(scope.storage(), staged)
                 .checkNewRows(original.getCounters().nextStagedId(), Set.of());
-        return workspace.withWrite(staged, MaskEdits.findDeletedIds(masked, original));
+        boolean hasPartialFiles =
+                filesByPartIndex.values().stream().flatMap(List::stream).anyMatch(DataFileDescriptor::hasBases);
+        Workspace target = hasPartialFiles
+                ? workspace.recordBaseVersion(original.getDefinition().id())
+                : workspace;
+        return target.withWrite(staged, MaskEdits.findDeletedIds(masked, original));
     }
 
     private static WrittenPart parsePart(ByteString bytes) {

@@ -3,8 +3,6 @@ package io.wharf.table.write;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
@@ -26,15 +24,20 @@ public final class SegmentRewriter {
     private SegmentRewriter() {}
 
     /** Returns the task that writes the files. It references neither {@code state} nor the unflushed rows that it does not read. */
-    static Function<RewriteUploads, Rewrite> prepareRewrite(DatabaseState state, long tableId, List<Segment> segments) {
+    static Function<RewriteUploads, Rewrite> prepareRewrite(
+            DatabaseState state, long tableId, List<Segment> segments, boolean keepsPartialRows) {
         UploadScope scope = state.getUploadScope();
         TableDefinition table = state.getTableState(tableId).getDefinition();
         List<TableSegment> inputs = resolveInputs(state.getTableState(tableId), segments);
-        return uploads -> rewriteSegments(scope, table, inputs, uploads);
+        return uploads -> rewriteSegments(scope, table, inputs, keepsPartialRows, uploads);
     }
 
     private static Rewrite rewriteSegments(
-            UploadScope scope, TableDefinition table, List<TableSegment> inputs, RewriteUploads uploads) {
+            UploadScope scope,
+            TableDefinition table,
+            List<TableSegment> inputs,
+            boolean keepsPartialRows,
+            RewriteUploads uploads) {
         Rewrite.Builder rewrite = Rewrite.newBuilder().setTableId(table.id());
         RowIdSet.Builder liveIdBuilder = new RowIdSet.Builder();
         // No later rewrite is likely to read the inputs, or the outputs that are nearly full.
@@ -44,7 +47,7 @@ public final class SegmentRewriter {
             for (TableSegment input : inputs) {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);
-                copyLiveRows(input, table, writer);
+                writer.appendLiveRows(input, keepsPartialRows);
                 if (input.getRows() instanceof StoredFile file) {
                     StoredFile.addObjects(file.getDescriptor(), finishedObjects);
                 }
@@ -80,16 +83,6 @@ public final class SegmentRewriter {
                 .setRowCount(segment.getRowCount())
                 .setObjectKey(segment.getRows() instanceof StoredFile file ? file.getObjectKey() : "")
                 .build();
-    }
-
-    private static void copyLiveRows(TableSegment input, TableDefinition table, DataFileWriter writer) {
-        if (input.getLiveRowCount() > 0) {
-            try (RowStream rows = input.readLiveRows(table.columns())) {
-                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-                    writer.appendRows(batch);
-                }
-            }
-        }
     }
 
     private static List<TableSegment> resolveInputs(TableState table, List<Segment> segments) {

@@ -1,6 +1,7 @@
 package io.wharf.table.write;
 
 import com.google.common.collect.Sets;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
@@ -8,18 +9,28 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.index.RecentKeys;
 import io.wharf.table.index.SharedIndexes;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.partial.PartialRowEncoding;
+import io.wharf.table.partial.PartialRowList;
+import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.ConsPStack;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 import org.pcollections.PStack;
 
 /**
@@ -30,6 +41,7 @@ import org.pcollections.PStack;
  * @param sharedIndexes present if the table shares the runs of those files too
  * @param movedChunk the last chunk that was replaced by a copy of its live rows
  * @param replacedChunkKeys the {@link TransientKeys} of the chunks that are no longer in the view
+ * @param baseVersions each base of the uncommitted partial rows is referenced by one of these versions
  */
 record StagedTable(
         StagedDeletes deletes,
@@ -37,18 +49,21 @@ record StagedTable(
         Map<String, Long> sourceVersions,
         @Nullable SharedIndexes sharedIndexes,
         @Nullable TableSegment movedChunk,
-        PStack<RowBatch> replacedChunkKeys) {
+        PStack<RowBatch> replacedChunkKeys,
+        PSet<Long> baseVersions) {
     static final StagedTable UNCHANGED =
-            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, null, ConsPStack.empty());
+            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, null, ConsPStack.empty(), HashTreePSet.empty());
     static final StagedTable REPLACED =
-            new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, null, ConsPStack.empty());
+            new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, null, ConsPStack.empty(), HashTreePSet.empty());
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
-        return new StagedTable(newDeletes, replacesRows, sourceVersions, sharedIndexes, movedChunk, replacedChunkKeys);
+        return new StagedTable(
+                newDeletes, replacesRows, sourceVersions, sharedIndexes, movedChunk, replacedChunkKeys, baseVersions);
     }
 
     StagedTable withMovedChunk(TableSegment chunk) {
-        return new StagedTable(deletes, replacesRows, sourceVersions, sharedIndexes, chunk, replacedChunkKeys);
+        return new StagedTable(
+                deletes, replacesRows, sourceVersions, sharedIndexes, chunk, replacedChunkKeys, baseVersions);
     }
 
     StagedTable addReplacedChunkKeys(List<RowBatch> batches) {
@@ -56,7 +71,24 @@ record StagedTable(
         distinctBatches.addAll(replacedChunkKeys);
         distinctBatches.addAll(batches);
         return new StagedTable(
-                deletes, replacesRows, sourceVersions, sharedIndexes, movedChunk, ConsPStack.from(distinctBatches));
+                deletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                movedChunk,
+                ConsPStack.from(distinctBatches),
+                baseVersions);
+    }
+
+    StagedTable addBaseVersion(long version) {
+        return new StagedTable(
+                deletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                movedChunk,
+                replacedChunkKeys,
+                baseVersions.plus(version));
     }
 
     /** Returns whether the staged rows of {@code view} and the rows of {@code committed} are under one primary key. */
@@ -109,12 +141,12 @@ record StagedTable(
                         .setDeletedPositions(segment.getMask().toPositions().encodeSet());
                 Optional.ofNullable(sourceVersions.get(file.getObjectKey())).ifPresent(stored::setSourceVersion);
             } else {
-                encodeInlineRows(
-                        committed,
-                        view,
-                        segment.loadLiveRows(view.getDefinition().columns(), 0),
-                        write);
+                encodeChunk(committed, view, segment, write);
             }
+        }
+        if (write.getFilesOrBuilderList().stream()
+                .anyMatch(file -> file.getFile().hasBases())) {
+            write.addAllBaseVersions(new TreeSet<>(baseVersions));
         }
         if (sharedIndexes != null) {
             sharedIndexes.encodeInto(write);
@@ -128,14 +160,53 @@ record StagedTable(
         return hasEffect ? Optional.of(write.build()) : Optional.empty();
     }
 
+    private void encodeChunk(
+            @Nullable TableState committed, TableState view, TableSegment chunk, TableWrite.Builder write) {
+        TableDefinition table = view.getDefinition();
+        PartialRowList rows = ((MemoryChunk) chunk.getRows()).findPartialRows();
+        if (rows == null) {
+            encodeInlineRows(committed, view, chunk.loadLiveRows(table.columns(), 0), 0, write);
+            return;
+        }
+        // The owner does not check the keys of partial rows. After DDL, they may differ from those of the replaced
+        // rows.
+        boolean keepsDefinition =
+                committed != null && TableDifference.getLineage(committed).equals(TableDifference.getLineage(view));
+        List<PartialRow> partialRows = new ArrayList<>();
+        List<PartialRow> completedRows = new ArrayList<>();
+        for (PartialRow row : rows.selectRows(chunk.streamLivePositions(0, rows.size()))) {
+            (keepsDefinition && row.replacedRowId() != PartialRow.NO_ROW_ID ? partialRows : completedRows).add(row);
+        }
+        if (!completedRows.isEmpty()) {
+            encodeInlineRows(
+                    committed, view, RowResolver.readRows(completedRows, table.columns()), partialRows.size(), write);
+        }
+        if (!partialRows.isEmpty()) {
+            write.setPartialRows(PartialRowEncoding.encodeForCommit(partialRows, table));
+        }
+        if (!partialRows.isEmpty() && table.hasUniqueIndex()) {
+            List<Integer> hashes = new IntArrayList(write.getUniqueKeyHashesList());
+            hashes.addAll(RecentKeys.hashKeys(view, PartialRowEncoding.expandRows(partialRows, table)));
+            hashes.sort(null);
+            write.clearUniqueKeyHashes().addAllUniqueKeyHashes(hashes);
+        }
+    }
+
     /** Puts last the rows for {@link RowIdSpace#UPDATED}. The choice affects only speed, and a single segment needs none. */
     private void encodeInlineRows(
-            @Nullable TableState committed, TableState view, RowBatch rows, TableWrite.Builder write) {
+            @Nullable TableState committed,
+            TableState view,
+            RowBatch rows,
+            int partialRowCount,
+            TableWrite.Builder write) {
         RowBatch orderedRows = rows;
         if (committed != null && committed.getTree().size() > 1 && !deletes.isEmpty()) {
-            if (!deletes.files().isEmpty() || deletes.countInlineIds() >= rows.rowCount()) {
+            int replacedRowCount = deletes.countInlineIds() - partialRowCount;
+            if (!deletes.files().isEmpty() || replacedRowCount >= rows.rowCount()) {
                 write.setUpdatedRowCount(rows.rowCount());
-            } else if (view.hasPrimaryKey() && view.getKeyColumns().equals(committed.getKeyColumns())) {
+            } else if (replacedRowCount > 0
+                    && view.hasPrimaryKey()
+                    && view.getKeyColumns().equals(committed.getKeyColumns())) {
                 long[] addresses = committed.findKeys(
                         rows.selectColumns(view.getDefinition().primaryKey()));
                 IntArrayList newIndexes = new IntArrayList(addresses.length);

@@ -2,6 +2,7 @@ package io.wharf.table.write;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.ColumnLists;
@@ -12,6 +13,8 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.key.KeyBatch;
+import io.wharf.table.partial.PartialUpdate;
+import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
@@ -73,6 +76,7 @@ public final class TableWriter implements AutoCloseable {
     private boolean keysAreVacant;
     private boolean checksUniqueIndexes = true;
     private boolean extendsInlineLimit;
+    private boolean hasPartialRows;
     /** The number of appended rows minus the number of deleted rows. */
     private long rowCountChange;
 
@@ -135,6 +139,33 @@ public final class TableWriter implements AutoCloseable {
         return new BitSet();
     }
 
+    /**
+     * Inserts the rows at {@code rowIndexes} of {@code rows} as the next versions of those at {@code addresses}, which this statement has deleted, and
+     * whose primary keys they keep. In the columns {@code inheritedIndexes}, none of which is indexed, a NULL stands for the old value.
+     */
+    public void updateRows(RowBatch rows, int[] rowIndexes, long[] addresses, BitSet inheritedIndexes) {
+        storage.getClusterFormat().requireFeature(FormatFeature.PARTIAL_ROWS);
+        PartialUpdate update = new PartialUpdate(original, rows, rowIndexes, addresses, inheritedIndexes);
+        update.findRowWithRequiredNull().ifPresent(row -> ConstraintChecks.checkNotNull(original.getDefinition(), row));
+        ParquetFiles.checkWritable(update.getStoredValues());
+        ConstraintChecks.checkClusterFormat(update.getStoredValues(), storage.getClusterFormat());
+        fileWriter.appendPartialRows(fileWriter.completeRows(
+                update.getRows(),
+                row -> row.base().isPartial() && original.getCounters().isFinalPartialId(row.replacedRowId())));
+        rowCountChange += rowIndexes.length;
+        hasPartialRows = true;
+    }
+
+    /** Inserts the live rows of {@code chunk}, which is a segment of another table. */
+    void copyRows(TableSegment chunk) {
+        fileWriter.appendLiveRows(chunk, true);
+        rowCountChange += chunk.getLiveRowCount();
+        if (!fileWriter.getBufferedPartialRows().isEmpty()) {
+            // They replace no row of this table, so only a file can name their bases.
+            fileWriter.endFile();
+        }
+    }
+
     /** Applies the policy to the indexes {@code indexNames} instead of the primary key. A repeated key of any other is error 23505. */
     public void setArbiters(List<String> indexNames) {
         arbiters = IndexLayout.listNamedLayouts(original.getDefinition()).stream()
@@ -176,14 +207,19 @@ public final class TableWriter implements AutoCloseable {
         }
         // A workspace has at most one chunk for each table. A chunk that cannot grow is replaced with its live rows.
         TableSegment chunk = table.findLastChunk(RowIdSpace.STAGED);
-        Workspace target = workspace;
+        Workspace target = hasPartialRows
+                ? workspace.recordBaseVersion(original.getDefinition().id())
+                : workspace;
         if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows(), limitFactor)) {
-            fileWriter.appendRows(chunk.loadLiveRows(table.getDefinition().columns(), 0));
+            fileWriter.appendLiveRows(chunk, true);
             table = table.withTree(table.getTree().removeSegment(chunk));
-            target = workspace.withMovedChunk(original.getDefinition().id(), chunk);
+            target = target.withMovedChunk(original.getDefinition().id(), chunk);
         }
         if (fitsInline(0, 0, limitFactor)) {
-            table = fileWriter.hasRows() ? table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows()) : table;
+            table = fileWriter.getBufferedBatches().isEmpty()
+                    ? table
+                    : table.appendRows(RowIdSpace.STAGED, concatenateBufferedRows());
+            table = table.appendPartialRows(RowIdSpace.STAGED, fileWriter.getBufferedPartialRows());
             checkUniqueIndexes(table);
             fileWriter.close();
             return target.withWrite(table, MaskEdits.findDeletedIds(masked, original));
@@ -303,6 +339,13 @@ public final class TableWriter implements AutoCloseable {
 
     private void checkBufferedKeys(TableState masked) {
         RowBatch keyColumns = ColumnLists.concatenateKeys(original.getDefinition(), fileWriter.getBufferedBatches());
+        if (!fileWriter.getBufferedPartialRows().isEmpty()) {
+            keyColumns = RowBatch.concatenate(
+                    ColumnLists.listColumnTypes(original.getKeyColumns()),
+                    List.of(
+                            keyColumns,
+                            RowResolver.readRows(fileWriter.getBufferedPartialRows(), original.getKeyColumns())));
+        }
         KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
         BitSet repeated = keys.findRepeatedKeys();
         if (!repeated.isEmpty() && getErrorPolicy() == RepeatedKeyPolicy.CARDINALITY_VIOLATION) {

@@ -10,7 +10,6 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
@@ -203,18 +202,14 @@ public final class Workspace {
                 sourceVersions,
                 SharedIndexes.tryShareIndexes(source.view.getTableState(sourceId)),
                 null,
-                ConsPStack.empty());
+                ConsPStack.empty(),
+                source.getStagedTable(sourceId).baseVersions().plus(source.base.getVersion()));
         Workspace sharing = new Workspace(
                 scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             writer.skipUniqueChecks();
-            for (TableSegment chunk : chunks) {
-                RowStream rows = chunk.readLiveRows(target.getDefinition().columns());
-                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-                    writer.appendRows(batch);
-                }
-            }
+            chunks.forEach(writer::copyRows);
             return writer.finish();
         }
     }
@@ -384,6 +379,12 @@ public final class Workspace {
 
     private Workspace withTable(TableState table, StagedDeletes deletes) {
         return withStagedTable(table, getStagedTable(table.getDefinition().id()).withDeletes(deletes));
+    }
+
+    /** Notes that uncommitted rows of the table may inherit from files that {@link #getBase} refers to. */
+    Workspace recordBaseVersion(long tableId) {
+        return withStagedTable(
+                view.getTableState(tableId), getStagedTable(tableId).addBaseVersion(base.getVersion()));
     }
 
     Workspace withStagedTable(TableState table, StagedTable staged) {

@@ -34,6 +34,8 @@ final class BufferColumn implements ColumnStructures {
     /** The most characters in all copies of a missing value. */
     private static final int MAX_MISSING_VALUE_LENGTH = 4 << 20;
 
+    private static final int MAX_INHERITED_BYTES = 16 << 20;
+
     private final ColumnDefinition column;
     private final Map<ColumnFunction, FunctionIndex> functionIndexes = new ConcurrentHashMap<>();
     private final BufferValueIds valueIds = new BufferValueIds();
@@ -56,7 +58,15 @@ final class BufferColumn implements ColumnStructures {
                 && !rows.storesColumn(column)) {
             throw new FallbackException("column " + column.name() + " has a long missing value");
         }
+        checkInheritedBytes(rows, column, rows.getRowCount());
         return rows.getColumn(column);
+    }
+
+    /** Throws {@link FallbackException} if the values that {@code rowCount} partial rows inherit for {@code column} would be too large. */
+    static void checkInheritedBytes(SegmentData rows, ColumnDefinition column, int rowCount) {
+        if ((long) rows.estimateLargeValueBytes(column) * rowCount > MAX_INHERITED_BYTES) {
+            throw new FallbackException("column " + column.name() + " has large inherited values");
+        }
     }
 
     @Override

@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -26,6 +26,9 @@ final class ColdLookups {
 
     /** Other threads, storage and the collector spend about as much CPU time on a read as its own thread. */
     private static final int READ_CPU_FACTOR = 2;
+
+    private static final int TYPICAL_PAGE_ROW_COUNT = 8192;
+    private static final long PAGE_READ_NANOS = 15_000;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -151,7 +154,9 @@ final class ColdLookups {
         }
         long startNanos = System.nanoTime();
         long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-        TableCache.SegmentRows gathered = gatherRows(file, rows, demand.uses());
+        TableCache.SegmentRows gathered = rows.replaceWithValues(
+                listColumns(demand.uses()),
+                file.readRows(demand.uses(), rows.positions().toIntArray()).columns());
         long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
         if (recordRead(file, demand, System.nanoTime() - startNanos, cpuNanos)
                 && transfers.containsKey(file)
@@ -162,25 +167,21 @@ final class ColdLookups {
         return gathered;
     }
 
-    /** Reads from Parquet only the columns that are not cached. */
-    private TableCache.SegmentRows gatherRows(FileStructures file, TableCache.SegmentRows rows, List<ColumnUse> uses) {
-        int[] positions = rows.positions().toIntArray();
-        List<ColumnDefinition> columns = new ArrayList<>();
-        List<ColumnDefinition> missingColumns = new ArrayList<>();
-        List<ColumnVector> vectors = new ArrayList<>();
-        for (ColumnUse use : uses) {
-            if (file.getLazyStructure(use).isBuilt()) {
-                columns.add(use.column());
-                vectors.add(rows.reader().getValues(use.column()).readValues(positions, positions.length));
-            } else {
-                missingColumns.add(use.column());
-            }
+    /** Reads {@code uses} at the ascending {@code positions} on this thread, which may be a loader or a row reader. */
+    RowBatch readRowsDirectly(FileStructures file, List<ColumnUse> uses, int[] positions) {
+        ColumnDemand demand = new ColumnDemand(uses, false, 0, ColumnCache.getClockSeconds());
+        file.countLookup();
+        if (file.recordDemand(demand)) {
+            return file.readRows(uses, positions);
         }
-        columns.addAll(missingColumns);
-        vectors.addAll(cache.getFiles()
-                .readRows(file.getFile(), missingColumns, positions)
-                .columns());
-        return rows.replaceWithValues(columns, vectors);
+        long startNanos = System.nanoTime();
+        RowBatch rows = file.readRows(uses, positions);
+        long readNanos = System.nanoTime() - startNanos;
+        // A virtual thread has no CPU clock.
+        long pageCount = (long) uses.size()
+                * Math.min(positions.length, Math.ceilDiv(file.getFile().getRowCount(), TYPICAL_PAGE_ROW_COUNT));
+        recordRead(file, demand, readNanos, Math.min(readNanos, pageCount * PAGE_READ_NANOS));
+        return rows;
     }
 
     /** Returns whether the CPU time of the file's own reads has reached that of its load. Only then may the load evict other columns. */

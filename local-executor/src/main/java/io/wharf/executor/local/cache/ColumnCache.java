@@ -7,12 +7,15 @@ import io.wharf.common.admission.ReadAdmission;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.MemoryRows;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -48,6 +51,10 @@ public final class ColumnCache implements AutoCloseable {
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("column-sweeper").daemon().factory());
     private final Map<Long, TableCache> tables = new ConcurrentHashMap<>();
+
+    /** Has only one of the tables that share a file. */
+    private final Map<String, TableCache> tablesByObjectKey = new ConcurrentHashMap<>();
+
     private final Cache<Object, SegmentStructures<?>> bufferStructures =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
@@ -68,6 +75,53 @@ public final class ColumnCache implements AutoCloseable {
     public TableCache getTable(long tableId) {
         TableCache table = tables.get(tableId);
         return table != null ? table : tables.computeIfAbsent(tableId, _ -> new TableCache(this));
+    }
+
+    /** Like {@link DataFileCache#readRows}, through the cached columns of {@code file} if a query has opened it. Recurring reads load those. */
+    public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+        TableCache table = tablesByObjectKey.get(file.getObjectKey());
+        FileStructures structures = table == null ? null : table.findFile(file.getObjectKey());
+        if (table != null && structures != null) {
+            long unmapCount = getUnmapCount();
+            try {
+                return table.getColdLookups()
+                        .readRowsDirectly(
+                                structures,
+                                columns.stream()
+                                        .map(column -> new ColumnUse(column, ColumnUse.Kind.VALUES))
+                                        .toList(),
+                                positions);
+            } catch (IllegalStateException | CompletionException failure) {
+                recoverFromEviction(failure, unmapCount);
+            }
+        }
+        return files.readRows(file, columns, positions);
+    }
+
+    /** Throws {@code failure}, unless the eviction of a column since {@code unmapCount} can have caused it. */
+    public void recoverFromEviction(RuntimeException failure, long unmapCount) {
+        if (getUnmapCount() == unmapCount) {
+            throw failure;
+        }
+        if (!Thread.currentThread().isVirtual()) {
+            // The JVM also interrupts a platform thread whose access it aborts, which would close its next file
+            // channel.
+            var _ = Thread.interrupted();
+        }
+    }
+
+    boolean hasValues(String objectKey, ColumnDefinition column) {
+        TableCache table = tablesByObjectKey.get(objectKey);
+        FileStructures file = table == null ? null : table.findFile(objectKey);
+        return file != null && file.hasValues(column);
+    }
+
+    void registerFile(String objectKey, TableCache table) {
+        tablesByObjectKey.put(objectKey, table);
+    }
+
+    void unregisterFile(String objectKey, TableCache table) {
+        tablesByObjectKey.remove(objectKey, table);
     }
 
     /** Returns a count that rises before any file is unmapped. A query that still reads that file gets IllegalStateException. */

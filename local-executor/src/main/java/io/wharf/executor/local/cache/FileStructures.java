@@ -4,15 +4,21 @@ import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The structures of one data file. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
@@ -27,12 +33,13 @@ final class FileStructures extends SegmentStructures<FileColumn> {
 
     private final DataFile file;
     private final ColumnCache cache;
+    private final @Nullable InheritedLoadPolicy inheritedLoads;
 
     /** It decays with each sweep. */
     private final AtomicLong lookupCount = new AtomicLong();
 
     // Guarded by this.
-    private long coldReadNanos;
+    private volatile long coldReadNanos;
     private long periodStartSeconds;
     private boolean closed;
 
@@ -48,6 +55,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     FileStructures(DataFile file, ColumnCache cache) {
         this.file = file;
         this.cache = cache;
+        this.inheritedLoads = file.isPartial() ? new InheritedLoadPolicy(file, cache) : null;
         this.lastUseSeconds = ColumnCache.getClockSeconds();
         // Compaction can replace a file before any sweep. Only a bulk write announces files long before its commit.
         this.lastListedSeconds = RowIdSpace.findSpace(file.getFirstRowId()) == RowIdSpace.STAGED ? 0 : lastUseSeconds;
@@ -110,6 +118,53 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         return getColumn(use.column()).getLazyStructure(use);
     }
 
+    /** A scan does not wait for such values. See {@link SegmentReader#tryGatherPartialRows}. */
+    private boolean isInherited(ColumnUse use) {
+        return inheritedLoads != null && use.kind() == ColumnUse.Kind.VALUES && file.inheritsColumn(use.column());
+    }
+
+    boolean needsBaseRows(ColumnUse use) {
+        return isInherited(use) && !getLazyStructure(use).isBuilt();
+    }
+
+    private boolean isDeferred(ColumnUse use) {
+        return inheritedLoads != null && needsBaseRows(use) && !inheritedLoads.isLoadDue(use.column(), coldReadNanos);
+    }
+
+    /** Returns the values of {@code uses} at the ascending {@code positions}. It reads from Parquet only the columns that are not cached. */
+    RowBatch readRows(List<ColumnUse> uses, int[] positions) {
+        List<@Nullable ColumnVector> cachedVectors = new ArrayList<>(uses.size());
+        List<ColumnDefinition> missingColumns = new ArrayList<>();
+        for (ColumnUse use : uses) {
+            FileColumn column = getColumn(use.column());
+            boolean isCached = column.getLazyStructure(use).isBuilt();
+            cachedVectors.add(isCached ? column.getValues(file).readValues(positions, positions.length) : null);
+            if (!isCached) {
+                missingColumns.add(use.column());
+            }
+        }
+        Iterator<ColumnVector> readVectors = missingColumns.isEmpty()
+                ? Collections.emptyIterator()
+                : cache.getFiles()
+                        .readRows(file, missingColumns, positions)
+                        .columns()
+                        .iterator();
+        List<ColumnVector> vectors = new ArrayList<>(uses.size());
+        cachedVectors.forEach(vector -> vectors.add(vector != null ? vector : readVectors.next()));
+        return new RowBatch(vectors, positions.length);
+    }
+
+    boolean hasValues(ColumnDefinition column) {
+        FileColumn cached = findColumn(column);
+        return cached != null
+                && cached.getLazyStructure(new ColumnUse(column, ColumnUse.Kind.VALUES))
+                        .isBuilt();
+    }
+
+    ColumnCache getCache() {
+        return cache;
+    }
+
     /** Returns the estimated size of those of {@code uses} that are neither built nor queued. */
     long estimateMissingBytes(List<ColumnUse> uses) {
         return estimateSizeBytes(uses, structure -> !structure.isRequested());
@@ -118,7 +173,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** Like {@link #estimateMissingBytes}, for {@link ColumnUse#estimateLoadCost}. */
     long estimateMissingCost(List<ColumnUse> uses) {
         return uses.stream()
-                .filter(use -> !getLazyStructure(use).isRequested())
+                .filter(use -> !getLazyStructure(use).isRequested() && !isDeferred(use))
                 .mapToLong(use -> use.estimateLoadCost(file))
                 .sum();
     }
@@ -126,7 +181,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     long estimateSizeBytes(List<ColumnUse> uses, Predicate<LazyStructure<?>> isIncluded) {
         long sizeBytes = 0;
         for (ColumnUse use : uses) {
-            sizeBytes += isIncluded.test(getLazyStructure(use)) ? use.estimateSizeBytes(file) : 0;
+            sizeBytes += (isIncluded.test(getLazyStructure(use)) && !isDeferred(use)) ? use.estimateSizeBytes(file) : 0;
         }
         return sizeBytes;
     }
@@ -150,7 +205,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
                 column = getColumn(use.column());
             }
             column.recordUse(demand.clockSeconds(), demand.isScan());
-            isLoaded &= column.getLazyStructure(use).isBuilt();
+            isLoaded &= column.getLazyStructure(use).isBuilt() || (demand.isScan() && isInherited(use));
         }
         // A race loses bits, which repeats this check, or keeps those of an evicted column, which a query then builds.
         if (isLoaded && demand.isScan()) {
@@ -164,6 +219,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** Calls {@link LazyStructure#requestBuild} for the missing structures. */
     CompletableFuture<Void> requestStructures(List<ColumnUse> uses, long awaitedBytes) {
         return CompletableFuture.allOf(uses.stream()
+                .filter(use -> !isDeferred(use))
                 .map(this::getLazyStructure)
                 .filter(structure -> !structure.isBuilt())
                 .map(structure -> structure.requestBuild(awaitedBytes))
@@ -173,6 +229,9 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** Builds the missing structures on the calling thread. */
     void buildStructures(List<ColumnUse> uses) {
         for (ColumnUse use : uses) {
+            if (isDeferred(use)) {
+                continue;
+            }
             getLazyStructure(new ColumnUse(use.column(), ColumnUse.Kind.VALUES)).getStructure();
             getLazyStructure(use).getStructure();
         }
@@ -184,7 +243,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
             periodStartSeconds = lastUseSeconds;
             coldReadNanos = 0;
         }
-        coldReadNanos += readNanos;
+        coldReadNanos = Math.addExact(coldReadNanos, readNanos);
         return coldReadNanos;
     }
 

@@ -2,6 +2,7 @@ package io.wharf.executor.local.cache;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.column.ByteRange;
 import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.EqualityIndex;
@@ -16,10 +17,12 @@ import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
+import io.wharf.table.RowReader;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,39 @@ public final class SegmentReader {
 
     static SegmentReader wrapGatheredRows(GatheredRows rows) {
         return new SegmentReader(new Segment(rows, rows), SegmentStructures.createForBuffer());
+    }
+
+    /** Returns a reader of a copy of {@code rows} if the whole columns of {@code uses} would need the bases of all partial rows, and otherwise null. */
+    public @Nullable SegmentReader tryGatherPartialRows(List<ColumnUse> uses, IntArrayList rows) {
+        if (!data.isPartial() || rows.isEmpty() || uses.stream().noneMatch(this::needsBaseRows)) {
+            return null;
+        }
+        List<ColumnDefinition> columns = ColdLookups.listColumns(uses);
+        columns.forEach(column -> BufferColumn.checkInheritedBytes(data, column, rows.size()));
+        int[] positions = Arrays.copyOf(resolvePositions(rows), rows.size());
+        RowBatch values = structures instanceof FileStructures file
+                ? gatherFileRows(file, columns, positions)
+                : RowReader.readPositions(data, columns, positions);
+        return wrapGatheredRows(new GatheredRows(data.getFirstRowId(), positions, columns, values));
+    }
+
+    private boolean needsBaseRows(ColumnUse use) {
+        return structures instanceof FileStructures file
+                ? file.needsBaseRows(use)
+                : ((MemoryRows) data).needsBaseRows(use.column());
+    }
+
+    private static RowBatch gatherFileRows(FileStructures file, List<ColumnDefinition> columns, int[] positions) {
+        int[] sorted = positions.clone();
+        Arrays.sort(sorted);
+        RowBatch rows = file.getCache().readRows(file.getFile(), columns, sorted);
+        return Arrays.equals(sorted, positions)
+                ? rows
+                : rows.gather(
+                        Arrays.stream(positions)
+                                .map(position -> Arrays.binarySearch(sorted, position))
+                                .toArray(),
+                        positions.length);
     }
 
     public long getRowAddress(int row) {

@@ -3,6 +3,7 @@ package io.wharf.executor.local.cache;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.table.partial.PartialFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link ColumnStructures} of one file or tail buffer. Thread-safe. */
 abstract class SegmentStructures<C extends ColumnStructures> {
-    /** A linked list of the columns that have one id but not {@link ColumnDefinition#hasSameValues the same values}. */
+    /** A linked list of the columns that have one slot but not {@link ColumnDefinition#hasSameValues the same values}. */
     private record Entry<C>(
             ColumnDefinition column, C structures, @Nullable Entry<C> next) {}
 
     /** Each announced file comes with its own copy of the definitions, whose comparison would miss the CPU cache. */
     private static final Interner<ColumnDefinition> DEFINITIONS = Interners.newWeakInterner();
 
-    /** Indexed by column id, and copied on write. */
+    /** Indexed by {@link #getSlot}, and copied on write. */
     private volatile List<@Nullable Entry<C>> columns = new ArrayList<>();
 
     static SegmentStructures<BufferColumn> createForBuffer() {
@@ -61,9 +62,9 @@ abstract class SegmentStructures<C extends ColumnStructures> {
                 : new Entry<>(entry.column(), entry.structures(), removeEntry(entry.next(), structures));
     }
 
-    private @Nullable C findColumn(ColumnDefinition column) {
+    final @Nullable C findColumn(ColumnDefinition column) {
         List<@Nullable Entry<C>> current = columns;
-        Entry<C> entry = column.id() < current.size() ? current.get(column.id()) : null;
+        Entry<C> entry = getSlot(column) < current.size() ? current.get(getSlot(column)) : null;
         while (entry != null && !entry.column().hasSameValues(column)) {
             entry = entry.next();
         }
@@ -75,10 +76,17 @@ abstract class SegmentStructures<C extends ColumnStructures> {
         if (structures == null) {
             structures = createColumn(column);
             List<@Nullable Entry<C>> extended = new ArrayList<>(columns);
-            extended.addAll(Collections.nCopies(Math.max(0, column.id() + 1 - extended.size()), null));
-            extended.set(column.id(), new Entry<>(DEFINITIONS.intern(column), structures, extended.get(column.id())));
+            extended.addAll(Collections.nCopies(Math.max(0, getSlot(column) + 1 - extended.size()), null));
+            extended.set(
+                    getSlot(column),
+                    new Entry<>(DEFINITIONS.intern(column), structures, extended.get(getSlot(column))));
             columns = extended;
         }
         return structures;
+    }
+
+    /** The internal columns of a partial file share the slots of small ids. */
+    private static int getSlot(ColumnDefinition column) {
+        return column.id() & (PartialFile.FIRST_INTERNAL_ID - 1);
     }
 }

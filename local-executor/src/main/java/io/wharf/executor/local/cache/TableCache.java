@@ -230,6 +230,15 @@ public final class TableCache {
                 .forEach(FutureResults::awaitResult);
     }
 
+    @Nullable
+    FileStructures findFile(String objectKey) {
+        return files.get(objectKey);
+    }
+
+    ColdLookups getColdLookups() {
+        return coldLookups;
+    }
+
     Collection<FileStructures> getFiles() {
         return files.values();
     }
@@ -253,6 +262,7 @@ public final class TableCache {
     }
 
     void evictFile(FileStructures file) {
+        cache.unregisterFile(file.getFile().getObjectKey(), this);
         files.remove(file.getFile().getObjectKey(), file);
         file.evictColumns();
     }
@@ -265,7 +275,10 @@ public final class TableCache {
         FileStructures structures = files.get(file.getObjectKey());
         return structures != null
                 ? structures
-                : files.computeIfAbsent(file.getObjectKey(), _ -> new FileStructures(file, cache));
+                : files.computeIfAbsent(file.getObjectKey(), key -> {
+                    cache.registerFile(key, this);
+                    return new FileStructures(file, cache);
+                });
     }
 
     private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, ColumnDemand demand) {

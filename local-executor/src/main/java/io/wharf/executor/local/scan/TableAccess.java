@@ -212,6 +212,10 @@ public final class TableAccess {
         AllocationBudget.runStreamingStep(() -> consumer.accept(chunk.build()));
     }
 
+    List<ColumnUse> getValueUses() {
+        return valueUses;
+    }
+
     public TableRows.Builder createBuilder() {
         return new TableRows.Builder(this);
     }

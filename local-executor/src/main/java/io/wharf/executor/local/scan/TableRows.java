@@ -11,6 +11,7 @@ import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -41,7 +42,13 @@ public final class TableRows extends Rows {
 
         @CanIgnoreReturnValue
         public Builder addRows(SegmentReader reader, IntArrayList segmentPositions) {
-            addRun(reader, segmentPositions.elements(), 0, segmentPositions.size());
+            SegmentReader gathered = reader.tryGatherPartialRows(access.getValueUses(), segmentPositions);
+            int count = segmentPositions.size();
+            if (gathered == null) {
+                addRun(reader, segmentPositions.elements(), 0, count);
+            } else {
+                addRun(gathered, Vectors.createIndexes(count), 0, count);
+            }
             return this;
         }
 

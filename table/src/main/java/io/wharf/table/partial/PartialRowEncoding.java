@@ -1,0 +1,96 @@
+package io.wharf.table.partial;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.ColumnLists;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.proto.PartialRowsRecord;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The form of partial rows in commits and checkpoints. */
+public final class PartialRowEncoding {
+    private record Decoded(ValueBatch values, LongVector bases) {}
+
+    private PartialRowEncoding() {}
+
+    /** Encodes uncommitted rows. Each names its base by its {@link PartialRow#replacedRowId}, which a rewrite before the commit keeps. */
+    public static PartialRowsRecord encodeForCommit(List<PartialRow> rows, TableDefinition table) {
+        long[] rowIds = rows.stream().mapToLong(PartialRow::replacedRowId).toArray();
+        return encodeRows(rows, table, new LongVector(SqlType.BIGINT, rowIds.length, null, rowIds))
+                .build();
+    }
+
+    /** {@code table} has the rows that the commit deletes. No base of the result is a partial row in memory. */
+    public static List<PartialRow> decodeCommit(PartialRowsRecord record, TableState table) {
+        Decoded decoded = decodeRows(record, table.getDefinition());
+        ColumnSet.Interner interner = new ColumnSet.Interner();
+        return decoded.values.createRows((rowIndex, columns, values) -> {
+            long rowId = decoded.bases.getLong(rowIndex);
+            TableSegment segment = table.getTree().findFloor(rowId);
+            int position = segment == null ? -1 : segment.getRows().getRowIds().findRank(rowId);
+            if (segment == null || position < 0) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "commit updates row id %d, which table %s does not have"
+                                .formatted(rowId, table.getDefinition().name()));
+            }
+            return new PartialRow(segment.asSegment().data(), position, columns, values, PartialRow.NO_ROW_ID)
+                    .skipMemoryBase(interner);
+        });
+    }
+
+    /** Encodes the rows of a chunk, whose bases are files, with the descriptors of those. */
+    public static PartialRowsRecord encodeChunk(List<PartialRow> rows, TableDefinition table) {
+        BaseFiles.Builder bases = new BaseFiles.Builder();
+        return encodeRows(rows, table, bases.addRows(rows))
+                .setBases(bases.buildRecord())
+                .build();
+    }
+
+    public static List<PartialRow> decodeChunk(PartialRowsRecord record, TableDefinition table, TableStorage storage) {
+        Decoded decoded = decodeRows(record, table);
+        return new BaseFiles(storage, record.getBases()).createRows(decoded.values, decoded.bases);
+    }
+
+    /** Returns {@code rows} with the columns of {@code table}, and NULL for each inherited value. */
+    public static RowBatch expandRows(List<PartialRow> rows, TableDefinition table) {
+        return ValueBatch.convertRows(rows, table.columns()).expandColumns(table.columns(), new NullVectors());
+    }
+
+    private static PartialRowsRecord.Builder encodeRows(
+            List<PartialRow> rows, TableDefinition table, ColumnVector bases) {
+        ValueBatch batch = ValueBatch.convertRows(rows, table.columns());
+        List<ColumnVector> vectors = new ArrayList<>(batch.values().columns());
+        vectors.addAll(List.of(batch.bitmaps(), bases));
+        return PartialRowsRecord.newBuilder()
+                .addAllColumnIds(ColumnLists.listColumnIds(batch.columns()))
+                .setRows(RowBatchEncoding.encodeRows(new RowBatch(vectors, rows.size())));
+    }
+
+    private static Decoded decodeRows(PartialRowsRecord record, TableDefinition table) {
+        BitSet ids = new BitSet();
+        record.getColumnIdsList().forEach(ids::set);
+        List<ColumnDefinition> columns =
+                table.columns().stream().filter(column -> ids.get(column.id())).toList();
+        List<SqlType> types = new ArrayList<>(ColumnLists.listColumnTypes(columns));
+        types.addAll(List.of(SqlType.BYTEA, SqlType.BIGINT));
+        RowBatch rows = RowBatchEncoding.decodeRows(record.getRows(), types);
+        return new Decoded(
+                new ValueBatch(
+                        columns, new RowBatch(rows.columns().subList(0, columns.size()), rows.rowCount()), (BytesVector)
+                                rows.getColumn(columns.size())),
+                (LongVector) rows.columns().getLast());
+    }
+}

@@ -1,0 +1,204 @@
+package io.wharf.table.partial;
+
+import com.google.common.base.Strings;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.DataFile;
+import io.wharf.table.SegmentData;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.StoredFile;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.RandomAccess;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.ConsPStack;
+import org.pcollections.PStack;
+
+/** An immutable prefix of an append-only list of partial rows. */
+public final class PartialRowList extends AbstractList<PartialRow> implements RandomAccess {
+    private final PartialRow[] rows;
+    private final int rowCount;
+    private final long sizeBytes;
+
+    /** The ids of the columns that every row stores, or null without rows. */
+    private final @Nullable BitSet completeIds;
+
+    private final PStack<SegmentData> bases;
+
+    // Shared with the longer and shorter prefixes.
+    private final Map<SegmentData, Integer> referenceCounts;
+    private final Map<Integer, Integer> largeValueBytesById;
+    private final ResolvedColumns resolved;
+
+    public PartialRowList() {
+        rows = new PartialRow[0];
+        rowCount = 0;
+        sizeBytes = 0;
+        completeIds = null;
+        bases = ConsPStack.empty();
+        referenceCounts = new ConcurrentHashMap<>();
+        largeValueBytesById = new ConcurrentHashMap<>();
+        resolved = new ResolvedColumns();
+    }
+
+    private PartialRowList(PartialRowList prefix, List<PartialRow> newRows, long newSizeBytes) {
+        referenceCounts = prefix.referenceCounts;
+        largeValueBytesById = prefix.largeValueBytesById;
+        resolved = prefix.resolved;
+        rowCount = prefix.rowCount + newRows.size();
+        sizeBytes = prefix.sizeBytes + newSizeBytes;
+        rows = rowCount <= prefix.rows.length
+                ? prefix.rows
+                : Arrays.copyOf(prefix.rows, Math.max(rowCount, 2 * prefix.rowCount));
+        BitSet ids = new BitSet();
+        if (prefix.completeIds == null) {
+            newRows.getFirst().columns().unionInto(ids);
+        } else {
+            ids.or(prefix.completeIds);
+        }
+        PStack<SegmentData> newBases = prefix.bases;
+        int position = prefix.rowCount;
+        for (PartialRow row : newRows) {
+            rows[position++] = row;
+            row.columns().intersectInto(ids);
+            if (referenceCounts.merge(row.base(), 1, Integer::sum) == 1) {
+                newBases = newBases.plus(row.base());
+                listLargeValueBytes(row.base()).forEach((id, bytes) -> largeValueBytesById.merge(id, bytes, Math::max));
+            }
+        }
+        completeIds = ids;
+        bases = newBases;
+    }
+
+    private static Map<Integer, Integer> listLargeValueBytes(SegmentData base) {
+        if (base instanceof StoredFile file) {
+            return file.getDescriptor().getLargeValueBytesMap();
+        }
+        PartialRowList baseRows = ((MemoryChunk) base).findPartialRows();
+        return baseRows == null ? Map.of() : baseRows.largeValueBytesById;
+    }
+
+    /** This must be the longest prefix, and one thread at a time may append. {@code newRows} is not empty, and retains {@code newSizeBytes}. */
+    public PartialRowList appendRows(List<PartialRow> newRows, long newSizeBytes) {
+        return new PartialRowList(this, newRows, newSizeBytes);
+    }
+
+    @Override
+    public PartialRow get(int position) {
+        return rows[Objects.checkIndex(position, rowCount)];
+    }
+
+    @Override
+    public int size() {
+        return rowCount;
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    public List<PartialRow> selectRows(IntStream positions) {
+        return positions.mapToObj(this::get).toList();
+    }
+
+    public boolean inheritsColumn(ColumnDefinition column) {
+        return completeIds != null && !completeIds.get(column.id());
+    }
+
+    /** See {@link SegmentData#estimateLargeValueBytes}. */
+    public int estimateLargeValueBytes(ColumnDefinition column) {
+        return Math.max(
+                largeValueBytesById.getOrDefault(column.id(), 0),
+                Strings.nullToEmpty(column.missingValueText()).length());
+    }
+
+    public List<StoredFile> listBaseFiles() {
+        return bases.stream()
+                .filter(StoredFile.class::isInstance)
+                .map(StoredFile.class::cast)
+                .toList();
+    }
+
+    /** Returns at least the number of rows that inherit from {@code base}. */
+    int estimateReferenceCount(StoredFile base) {
+        return referenceCounts.getOrDefault(base, 0);
+    }
+
+    /** Adds the data files that a read of these rows may need. */
+    public void addObjects(List<ObjectReference> objects) {
+        for (StoredFile base : listBaseFiles()) {
+            objects.add(base.getDescriptor().getObject());
+            BaseFiles.addObjects(base.getDescriptor(), objects);
+        }
+    }
+
+    public boolean isResolved(ColumnDefinition column) {
+        return resolved.countResolvedRows(column) >= rowCount;
+    }
+
+    /** Returns equal rows whose bases are all files, or empty if a row inherits from a complete row in memory. */
+    public Optional<List<PartialRow>> findRowsWithFileBases() {
+        ColumnSet.Interner interner = new ColumnSet.Interner();
+        return Optional.of(stream().map(row -> row.skipMemoryBase(interner)).toList())
+                .filter(merged -> merged.stream().allMatch(row -> row.base() instanceof DataFile));
+    }
+
+    /** Returns the values of all rows, and keeps them for later reads. */
+    public ColumnVector getColumn(ColumnDefinition column) {
+        return resolved.resolveColumn(column, this);
+    }
+
+    /** Returns {@code columns} at {@code positions}, in any order. It resolves a whole column only once such reads recur. */
+    public RowBatch readPositions(List<ColumnDefinition> columns, int[] positions) {
+        BitSet resolvedIndexes = new BitSet();
+        List<ColumnDefinition> resolvedColumns = new ArrayList<>();
+        List<ColumnDefinition> gatheredColumns = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            ColumnDefinition column = columns.get(index);
+            resolvedIndexes.set(
+                    index,
+                    (columns.size() <= ResolvedColumns.MAX_RETAINED_COLUMN_COUNT
+                                    && estimateLargeValueBytes(column) < StoredFile.MIN_LARGE_VALUE_BYTES)
+                            ? resolved.recordRead(column, positions.length, rowCount)
+                            : isResolved(column));
+            (resolvedIndexes.get(index) ? resolvedColumns : gatheredColumns).add(column);
+        }
+        Iterator<ColumnVector> wholeVectors =
+                resolved.resolveColumns(resolvedColumns, this).iterator();
+        Iterator<ColumnVector> gatheredVectors = gatheredColumns.isEmpty()
+                ? Collections.emptyIterator()
+                : RowResolver.readRows(selectRows(Arrays.stream(positions)), gatheredColumns)
+                        .columns()
+                        .iterator();
+        List<ColumnVector> vectors = new ArrayList<>(columns.size());
+        for (int index = 0; index < columns.size(); index++) {
+            vectors.add(
+                    resolvedIndexes.get(index)
+                            ? wholeVectors.next().gather(positions, positions.length)
+                            : gatheredVectors.next());
+        }
+        return new RowBatch(vectors, positions.length);
+    }
+
+    /** Reads {@code columns} of all rows, which are those of {@code chunk}, and keeps nothing. */
+    public RowStream readColumns(MemoryChunk chunk, List<ColumnDefinition> columns) {
+        return new PartialRowStream(
+                chunk,
+                columns,
+                (start, end) -> new StoredValues.InMemory(subList(start, end)),
+                listBaseFiles().stream().map(StoredFile::getStorage).findFirst().orElse(null));
+    }
+}

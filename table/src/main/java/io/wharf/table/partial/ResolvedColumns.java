@@ -1,0 +1,139 @@
+package io.wharf.table.partial;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
+import io.wharf.table.state.StoredFile;
+import java.lang.ref.WeakReference;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The columns of an append-only list of partial rows that queries have read, with the inherited values. Thread-safe. */
+final class ResolvedColumns {
+    /** The collector may drop further columns, and those with large values. */
+    static final int MAX_RETAINED_COLUMN_COUNT = 24;
+
+    /** A prefix of one column. */
+    private static final class Prefix {
+        final ReentrantLock lock = new ReentrantLock();
+        /** Null before the first append, and after one that a query's memory limit has ended part-way. */
+        @Nullable
+        VectorBuilder builder;
+
+        volatile ColumnVector values;
+
+        /** The rows that were read singly since {@link #values} was last extended. */
+        final AtomicLong gatheredRowCount = new AtomicLong();
+
+        Prefix(SqlType type) {
+            values = ColumnVector.of(type, List.of());
+        }
+
+        void appendValues(ColumnVector suffix) {
+            VectorBuilder target = builder;
+            builder = null;
+            if (target == null) {
+                target = new VectorBuilder(suffix.getType(), values.size() + suffix.size());
+                target.appendRange(values, 0, values.size());
+            }
+            target.appendRange(suffix, 0, suffix.size());
+            values = target.build();
+            builder = target;
+            gatheredRowCount.set(0);
+        }
+    }
+
+    /** See {@link ColumnDefinition#hasSameValues}. */
+    private record ColumnKey(int id, SqlType type, @Nullable String missingValueText) {
+        ColumnKey(ColumnDefinition column) {
+            this(column.id(), column.type(), column.missingValueText());
+        }
+    }
+
+    private final Map<ColumnKey, WeakReference<Prefix>> prefixes = new ConcurrentHashMap<>();
+    private final Set<Prefix> retainedPrefixes = ConcurrentHashMap.newKeySet();
+
+    int countResolvedRows(ColumnDefinition column) {
+        Prefix prefix = findPrefix(new ColumnKey(column));
+        return prefix == null ? 0 : prefix.values.size();
+    }
+
+    /** Records a read of {@code readRowCount} rows. Returns whether such reads have cost half as much as resolving {@code rowCount} rows would. */
+    boolean recordRead(ColumnDefinition column, int readRowCount, int rowCount) {
+        Prefix prefix = getPrefix(column);
+        int missingCount = rowCount - prefix.values.size();
+        return missingCount <= 0 || 2 * prefix.gatheredRowCount.addAndGet(readRowCount) >= missingCount;
+    }
+
+    /** Returns {@code columns} of {@code rows}. The columns that lack the same rows share one read of each base. */
+    List<ColumnVector> resolveColumns(List<ColumnDefinition> columns, PartialRowList rows) {
+        List<Prefix> selected = columns.stream().map(this::getPrefix).toList();
+        // The order of the ids prevents a deadlock.
+        Map<ColumnDefinition, Prefix> missing = new TreeMap<>(Comparator.comparingInt(ColumnDefinition::id));
+        for (int index = 0; index < columns.size(); index++) {
+            if (selected.get(index).values.size() < rows.size()) {
+                missing.put(columns.get(index), selected.get(index));
+            }
+        }
+        missing.values().forEach(prefix -> prefix.lock.lock());
+        try {
+            missing.entrySet().stream()
+                    .filter(entry -> entry.getValue().values.size() < rows.size())
+                    .collect(Collectors.groupingBy(
+                            entry -> entry.getValue().values.size()))
+                    .forEach((start, entries) -> extendPrefixes(entries, rows, start));
+        } finally {
+            missing.values().forEach(prefix -> prefix.lock.unlock());
+        }
+        return selected.stream()
+                .map(prefix -> prefix.values.getPrefix(rows.size()))
+                .toList();
+    }
+
+    ColumnVector resolveColumn(ColumnDefinition column, PartialRowList rows) {
+        ColumnVector values = getPrefix(column).values;
+        return values.size() >= rows.size()
+                ? values.getPrefix(rows.size())
+                : resolveColumns(List.of(column), rows).getFirst();
+    }
+
+    private void extendPrefixes(List<Map.Entry<ColumnDefinition, Prefix>> entries, PartialRowList rows, int start) {
+        RowBatch suffix = RowResolver.readRows(
+                rows.subList(start, rows.size()),
+                entries.stream().map(Map.Entry::getKey).toList());
+        for (int index = 0; index < entries.size(); index++) {
+            Prefix prefix = entries.get(index).getValue();
+            prefix.appendValues(suffix.getColumn(index));
+            if (retainedPrefixes.size() + entries.size() - index <= MAX_RETAINED_COLUMN_COUNT
+                    && rows.estimateLargeValueBytes(entries.get(index).getKey()) < StoredFile.MIN_LARGE_VALUE_BYTES) {
+                retainedPrefixes.add(prefix);
+            }
+        }
+    }
+
+    private @Nullable Prefix findPrefix(ColumnKey key) {
+        WeakReference<Prefix> reference = prefixes.get(key);
+        return reference == null ? null : reference.get();
+    }
+
+    /** After a race, two threads resolve the same rows. */
+    private Prefix getPrefix(ColumnDefinition column) {
+        ColumnKey key = new ColumnKey(column);
+        Prefix prefix = findPrefix(key);
+        if (prefix == null) {
+            prefix = new Prefix(column.type());
+            prefixes.put(key, new WeakReference<>(prefix));
+        }
+        return prefix;
+    }
+}
