@@ -1,9 +1,9 @@
 package io.wharf.catalog;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.google.common.collect.FluentIterable;
 import com.google.common.hash.Hashing;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,7 +39,13 @@ public record Topology(
             new Topology(0, new TreeMap<>(), new TreeMap<>(), 0, ClusterFormat.LATEST_VERSION);
 
     public static final int WATCHER_COUNT = 3;
-    private static final int MAX_SAME_GROUP_WATCHER_COUNT = 2;
+
+    private static final List<String> MAINTENANCE_GROUPS = List.of("maintenance", "etl", "dev");
+
+    /** The first group name in this order that has a node flushes, compacts and collects. */
+    public static final Comparator<String> MAINTENANCE_GROUP_ORDER = Comparator.<String>comparingInt(name ->
+                    MAINTENANCE_GROUPS.contains(name) ? MAINTENANCE_GROUPS.indexOf(name) : MAINTENANCE_GROUPS.size())
+            .thenComparing(Comparator.naturalOrder());
 
     public Topology {
         nodes = Collections.unmodifiableSortedMap(nodes);
@@ -60,6 +65,21 @@ public record Topology(
         return databases.values().stream()
                 .filter(database -> !database.dropped())
                 .toList();
+    }
+
+    /** Returns the live databases whose lease {@code holder} has. */
+    public List<DatabaseRecord> listHeldDatabases(NodeRecord holder) {
+        return databases.values().stream()
+                .filter(database -> !database.dropped() && database.lease().isHeldBy(holder))
+                .toList();
+    }
+
+    /** Returns whether another node of the group of {@code node} is up. */
+    public boolean hasGroupPeer(NodeRecord node) {
+        return nodes.values().stream()
+                .anyMatch(other -> other.isUp()
+                        && other.getGroupName().equals(node.getGroupName())
+                        && !other.getNodeId().equals(node.getNodeId()));
     }
 
     public Optional<DatabaseRecord> findDatabase(String name) {
@@ -83,20 +103,17 @@ public record Topology(
         return Optional.ofNullable(nodes.get(lease.nodeId())).filter(node -> node.isUp() && lease.isHeldBy(node));
     }
 
-    /**
-     * Returns, by rank, the nodes that watch {@code node} and inherit its leases: its successors on a hash ring, those
-     * of its own group first. Its immediate successor is always included, so every node watches at least one other.
-     */
+    /** Returns, by rank, the nodes that watch {@code node} and inherit its leases. The first is its standby. */
     public List<NodeRecord> getWatchers(NodeRecord node) {
-        return listWatchers(createRing(), node);
+        return new WatcherRing(getUpNodes()).listWatchers(node);
     }
 
     /** Returns the nodes that {@code watcher} watches, each with its index in their {@link #getWatchers}. */
     public Map<NodeRecord, Integer> rankWatchedNodes(NodeRecord watcher) {
-        NavigableMap<Long, NodeRecord> ring = createRing();
+        WatcherRing ring = new WatcherRing(getUpNodes());
         Map<NodeRecord, Integer> ranks = new LinkedHashMap<>();
         for (NodeRecord node : getUpNodes()) {
-            int rank = listWatchers(ring, node).indexOf(watcher);
+            int rank = ring.listWatchers(node).indexOf(watcher);
             if (rank >= 0) {
                 ranks.put(node, rank);
             }
@@ -118,7 +135,10 @@ public record Topology(
     }
 
     /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
-    public Topology registerNode(NodeAddress address, int processToken) {
+    public Topology registerNode(NodeAddress declaredAddress, int processToken) {
+        NodeAddress address = formatVersion >= FormatFeature.COMPUTE_PLACEMENT.getFormatVersion()
+                ? declaredAddress
+                : declaredAddress.withZone("");
         NodeRecord previous = nodes.get(address.nodeId());
         int number = previous == null || previous.number() == 0 ? chooseNodeNumber() : previous.number();
         NodeRecord node = previous == null
@@ -246,25 +266,6 @@ public record Topology(
                         Math.max(maxRemovedIncarnation, node.incarnation()),
                         formatVersion)
                 : this;
-    }
-
-    private NavigableMap<Long, NodeRecord> createRing() {
-        NavigableMap<Long, NodeRecord> ring = new TreeMap<>();
-        getUpNodes().forEach(node -> ring.put(hashText(node.getNodeId()), node));
-        return ring;
-    }
-
-    private static List<NodeRecord> listWatchers(NavigableMap<Long, NodeRecord> ring, NodeRecord node) {
-        long position = hashText(node.getNodeId());
-        FluentIterable<NodeRecord> successors = FluentIterable.concat(
-                ring.tailMap(position, false).values(),
-                ring.headMap(position, false).values());
-        return successors
-                .filter(other -> other.getGroupName().equals(node.getGroupName()))
-                .limit(MAX_SAME_GROUP_WATCHER_COUNT)
-                .append(successors.filter(other -> !other.getGroupName().equals(node.getGroupName())))
-                .limit(WATCHER_COUNT)
-                .toList();
     }
 
     private Topology putNode(NodeRecord node) {

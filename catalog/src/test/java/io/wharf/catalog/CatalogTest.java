@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CatalogTest {
@@ -203,6 +204,55 @@ class CatalogTest {
         assertThat(watchCounts)
                 .hasSize(100)
                 .allSatisfy((watcher, count) -> assertThat(count).isLessThan(10));
+    }
+
+    @Test
+    void choosesAStandbyInTheSameGroupAndAnotherZone() {
+        Topology topology = Topology.EMPTY;
+        for (int index = 0; index < 1000; index++) {
+            topology = topology.registerNode(
+                    new NodeAddress("node-" + index, "group" + index % 32, "127.0.0.1", 1, 2, "zone-" + index % 3));
+        }
+        WatcherRing ring = new WatcherRing(topology.getUpNodes());
+        Map<NodeRecord, Integer> watchCounts = new HashMap<>();
+        for (NodeRecord node : topology.getUpNodes()) {
+            NodeRecord standby = ring.listWatchers(node).getFirst();
+            assertThat(standby.getGroupName()).isEqualTo(node.getGroupName());
+            assertThat(standby.address().zone()).isNotEqualTo(node.address().zone());
+            ring.listWatchers(node).forEach(watcher -> watchCounts.merge(watcher, 1, Integer::sum));
+        }
+        assertThat(watchCounts)
+                .hasSize(1000)
+                .allSatisfy((_, count) -> assertThat(count).isLessThan(20));
+        assertThat(ClusterStatus.listZoneRisks(topology.getUpNodes())).isEmpty();
+        assertThat(ClusterStatus.listZoneRisks(
+                        topology.registerNode(new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2, "zone-1"))
+                                .getUpNodes()))
+                .singleElement()
+                .asString()
+                .contains("etl", "zone-1");
+    }
+
+    @Test
+    void theOnlyNodeOfAGroupHasItsStandbyInTheMaintenanceGroup() {
+        List<NodeRecord> nodes = Stream.of("ingest-0", "etl-0", "dashboards-0", "science-0", "dev-0")
+                .map(this::registerNode)
+                .toList();
+        NodeRecord maintenance = registerNode("maintenance-0");
+        Topology topology = catalog.readTopology();
+        assertThat(nodes).map(node -> topology.getWatchers(node).getFirst()).containsOnly(maintenance);
+        assertThat(topology.getWatchers(maintenance).getFirst().getNodeId()).isEqualTo("etl-0");
+    }
+
+    @Test
+    void storesAZoneOnlyFromFormatVersion3() {
+        NodeAddress address = new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2, "east");
+        assertThat(JsonObjects.encodeValue(Topology.EMPTY.withFormatVersion(2).registerNode(address))
+                        .toStringUtf8())
+                .doesNotContain("zone");
+        catalog.updateTopology(topology -> topology.registerNode(address));
+        assertThat(new Catalog(store).readTopology().getUpNodes().getFirst().address())
+                .isEqualTo(address);
     }
 
     @Test

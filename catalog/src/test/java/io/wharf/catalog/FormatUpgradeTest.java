@@ -110,7 +110,8 @@ class FormatUpgradeTest {
                 .nodes()
                 .get(nodeId)
                 .incarnation();
-        catalog.writeHeartbeat(nodeId, new Heartbeat(incarnation, 1, 0, 0, 0, Map.of(), supportedFormatVersion));
+        catalog.writeHeartbeat(
+                nodeId, new Heartbeat(incarnation, 1, 0, 0, 0, Map.of(), supportedFormatVersion, 0, Map.of()));
     }
 
     private String readText(String key) {

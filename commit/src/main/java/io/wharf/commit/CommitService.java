@@ -15,15 +15,19 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.node.PeerSaturation;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.owner.LeaseTransfers;
 import io.wharf.commit.owner.Owners;
+import io.wharf.commit.owner.Standby;
+import io.wharf.commit.owner.StandbyTakeover;
 import io.wharf.commit.replica.PrefetchListener;
 import io.wharf.commit.replica.Prefetcher;
 import io.wharf.commit.replica.PushReceiver;
 import io.wharf.commit.replica.Relay;
 import io.wharf.commit.replica.Replica;
 import io.wharf.commit.replica.Replicas;
+import io.wharf.commit.replica.StandbyRole;
 import io.wharf.commit.replica.Subscriptions;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
@@ -49,6 +53,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -89,18 +94,21 @@ public final class CommitService implements AutoCloseable {
                 environment,
                 membership,
                 peers,
+                new PeerSaturation(catalog, environment, executor),
                 replicas,
                 subscriptions,
                 relay,
                 owners,
                 executor,
                 new AtomicLong(new SecureRandom().nextLong()));
-        this.leaseTransfers = new LeaseTransfers(membership, peers, replicas, owners, environment);
-        this.tasks = new NodeTasks(catalog, node);
+        this.leaseTransfers = new LeaseTransfers(catalog, membership, peers, replicas, owners, environment);
+        this.tasks = new NodeTasks(node);
         FailureDetector failureDetector = new FailureDetector(
                 catalog, membership, peers, leaseTransfers::preloadDatabases, environment, executor);
         peers.addListener(new PushReceiver(replicas, subscriptions, relay, prefetcher, membership, peers, environment));
         membership.addListener(owners::reconcileOwners);
+        membership.addListener(subscriptions::reconcileSubscriptions);
+        membership.addListener(() -> node.peerSaturation().retainUpNodes(membership.getTopology()));
         membership.addListener(
                 () -> peers.retainNodes(membership.getTopology().nodes().keySet()));
         membership.addListener(() -> databases
@@ -115,7 +123,11 @@ public final class CommitService implements AutoCloseable {
                 .tableStorage()
                 .setUploadListener((databasePrefix, announcement) ->
                         databases.values().forEach(database -> database.announceUploads(databasePrefix, announcement)));
-        tasks.startTasks(failureDetector, leaseTransfers);
+        tasks.startTasks(
+                failureDetector,
+                leaseTransfers,
+                new Standby(catalog, membership, replicas, environment),
+                new StandbyTakeover(catalog, membership, peers, replicas, leaseTransfers, environment));
     }
 
     /**
@@ -125,22 +137,63 @@ public final class CommitService implements AutoCloseable {
      * @throws StoreUnavailableException if the node cannot register
      */
     public static CommitService start(NodeAddress address, CommitEnvironment environment) {
+        CommitService service = startCold(address, environment);
+        service.markWarm();
+        return service;
+    }
+
+    /** Like {@link #start}, but until {@link #markWarm} the node takes only the leases that have no running holder. */
+    public static CommitService startCold(NodeAddress address, CommitEnvironment environment) {
         environment.clock().sampleStorage(environment.store());
         RpcServer server = environment.transport().createServer();
         CommitService service;
         try {
             int rpcPort = server.bindAddress(new InetSocketAddress(address.host(), address.rpcPort()))
                     .getPort();
-            service = new CommitService(
-                    new NodeAddress(address.nodeId(), address.groupName(), address.host(), rpcPort, address.sqlPort()),
-                    environment,
-                    server);
+            service = new CommitService(address.withRpcPort(rpcPort), environment, server);
         } catch (RuntimeException e) {
             server.close();
             throw e;
         }
         service.awaitOwnedDatabases();
         return service;
+    }
+
+    /** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
+    public void preloadGroupDatabases() {
+        NodeRecord self = getNode();
+        if (!self.recovered() && getTopology().hasGroupPeer(self)) {
+            String peerId = getTopology().getWatchers(self).getFirst().getNodeId();
+            CompletableFuture.runAsync(
+                            () -> catalog.findPins(peerId)
+                                    .ifPresent(pins -> node.replicas()
+                                            .preloadDatabases(pins.databases().keySet())),
+                            executor)
+                    .exceptionally(failure -> {
+                        LOG.info("cannot preload the databases of node {}: {}", peerId, failure.getMessage());
+                        return null;
+                    })
+                    .completeOnTimeout(null, LeaseTransfers.TAKEOVER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+        }
+    }
+
+    /** Takes back the databases that belong to this node, and returns when they accept writes. */
+    public void markWarm() {
+        leaseTransfers.markWarm();
+        awaitOwnedDatabases();
+    }
+
+    /** Hands this node's databases to its watchers, and takes no more. Its sessions continue to commit, at the new owners. */
+    public void handOverDatabases() {
+        leaseTransfers.handOverLeases();
+    }
+
+    /** Returns the number of databases that this node has loaded as the standby of their owner. */
+    public long countStandbyDatabases() {
+        return node.replicas().getReplicas().values().stream()
+                .filter(replica -> replica.getStandbyRole() != StandbyRole.NONE && replica.isLoaded())
+                .count();
     }
 
     public CommitEnvironment getEnvironment() {

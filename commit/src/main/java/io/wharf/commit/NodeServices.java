@@ -3,6 +3,7 @@ package io.wharf.commit;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.Membership;
+import io.wharf.commit.node.PeerSaturation;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.owner.Owners;
 import io.wharf.commit.replica.Relay;
@@ -16,6 +17,7 @@ record NodeServices(
         CommitEnvironment environment,
         Membership membership,
         Peers peers,
+        PeerSaturation peerSaturation,
         Replicas replicas,
         Subscriptions subscriptions,
         Relay relay,

@@ -1,14 +1,15 @@
 package io.wharf.commit;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.FailureDetector;
-import io.wharf.commit.node.WriteProbe;
 import io.wharf.commit.owner.LeaseTransfers;
+import io.wharf.commit.owner.Standby;
+import io.wharf.commit.owner.StandbyTakeover;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.ThreadScheduling;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
@@ -22,24 +23,30 @@ import org.slf4j.LoggerFactory;
 /** A node's periodic work. Each task has a thread of its own, which neither user load nor another task can occupy. */
 final class NodeTasks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTasks.class);
-    private static final int TASK_COUNT = 7;
+    private static final int TASK_COUNT = 9;
 
-    private final Catalog catalog;
     private final NodeServices node;
     private final ScheduledExecutorService scheduler;
     private final AtomicLong heartbeatSequence = new AtomicLong();
 
-    NodeTasks(Catalog catalog, NodeServices node) {
-        this.catalog = catalog;
+    NodeTasks(NodeServices node) {
         this.node = node;
         this.scheduler = Executors.newScheduledThreadPool(
-                TASK_COUNT, Thread.ofPlatform().name("membership-", 0).daemon().factory());
+                TASK_COUNT,
+                ThreadScheduling.LOW_LATENCY.wrapFactory(
+                        Thread.ofPlatform().name("membership-", 0).daemon().factory()));
     }
 
-    void startTasks(FailureDetector failureDetector, LeaseTransfers leaseTransfers) {
+    void startTasks(
+            FailureDetector failureDetector,
+            LeaseTransfers leaseTransfers,
+            Standby standby,
+            StandbyTakeover standbyTakeover) {
         Duration interval = node.getOptions().heartbeatInterval();
         scheduleTask("lease renewal", interval, this::renewLeases);
         scheduleTask("failure detection", interval.dividedBy(2), failureDetector::checkNodes);
+        scheduleTask("standby", interval, standby::reconcileDatabases);
+        scheduleTask("standby takeover", interval.dividedBy(5), standbyTakeover::checkOwners);
         scheduleTask("lease transfer", interval, leaseTransfers::reclaimLeases);
         scheduleTask(
                 "write probe",
@@ -59,6 +66,7 @@ final class NodeTasks implements AutoCloseable {
         scheduleTask("pin publication", interval.multipliedBy(4), node.replicas()::refreshPins);
         scheduleTask("owner checks", interval.dividedBy(5), () -> {
             node.membership().requestRefresh(interval.multipliedBy(2));
+            node.membership().getResponseDelay().startProbe();
             node.owners().runPeriodicChecks();
             node.replicas().updateMemoryAccount();
             node.relay().removeUnusedDatabases();
@@ -68,17 +76,17 @@ final class NodeTasks implements AutoCloseable {
 
     void writeHeartbeat() {
         NodeRecord self = node.membership().getNode();
-        WriteProbe probe = node.membership().getWriteProbe();
-        probe.timeHeartbeat(() -> catalog.writeHeartbeat(
-                self.getNodeId(),
-                new Heartbeat(
+        node.membership()
+                .writeHeartbeat(new Heartbeat(
                         self.incarnation(),
                         heartbeatSequence.incrementAndGet(),
                         System.currentTimeMillis(),
                         ProcessHandle.current().pid(),
                         node.owners().getCommitRequestBytes(),
                         node.owners().getOwnedVersions(),
-                        ClusterFormat.LATEST_VERSION)));
+                        ClusterFormat.LATEST_VERSION,
+                        node.membership().getResponseDelay().getDelayNanos(),
+                        node.owners().measureLoads()));
     }
 
     /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */

@@ -20,7 +20,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Sends requests to the owner of one database: by a direct call if it is this node, and otherwise by RPC. */
 final class OwnerClient {
@@ -29,6 +31,9 @@ final class OwnerClient {
 
     /** How long a request waits for a reachable lease holder to finish its takeover. */
     private static final Duration HANDOVER_GRACE = Duration.ofMillis(500);
+
+    /** While the owner does not answer, its writers share topology reads at this interval. */
+    private static final Duration LEASE_CHECK_INTERVAL = Duration.ofMillis(100);
 
     private static final OwnerResponse NO_RESPONSE = OwnerResponse.getDefaultInstance();
     private static final OwnerResponse NOT_DELIVERED = OwnerResponse.newBuilder()
@@ -121,8 +126,10 @@ final class OwnerClient {
         OwnerRequest.Builder request = OwnerRequest.newBuilder()
                 .setAbort(OwnerRequest.Abort.newBuilder().setNonce(id.nonce()).setStartVersion(id.startVersion()));
         Duration timeout = node.getOptions().responseTimeout();
-        OwnerResponse response = callOwner(lease.get(), addressRequest(request, id.epoch()), timeout.dividedBy(2))
-                .join();
+        OwnerResponse response = awaitOwner(
+                lease.get(),
+                callOwner(lease.get(), addressRequest(request, id.epoch()), timeout.dividedBy(2)),
+                NO_RESPONSE);
         boolean silent = response.getStatus() == Status.OUTCOME_UNKNOWN;
         suspicion = new Suspicion(silent ? id.epoch() : 0, System.nanoTime() + timeout.toNanos());
         if (response.getStatus() == Status.OK) {
@@ -159,7 +166,39 @@ final class OwnerClient {
                 SqlState.DATABASE_DROPPED, "database \"%s\" has been dropped".formatted(database.name()));
     }
 
+    /** Returns the result of {@code call} to the holder of {@code lease}, or {@code fallback} if the lease moves while the call is slow. */
+    private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback) {
+        if (lease.isHeldBy(node.membership().getNode())) {
+            return call.join();
+        }
+        while (!completesInCheckInterval(call)) {
+            node.membership().getTopology().findHolder(lease).ifPresent(node.peerSaturation()::requestRefresh);
+            var _ = completesInCheckInterval(
+                    CompletableFuture.anyOf(call, node.membership().requestRefresh(LEASE_CHECK_INTERVAL)));
+            if (!call.isDone() && !findLease().equals(Optional.of(lease))) {
+                return fallback;
+            }
+        }
+        return call.join();
+    }
+
+    private static boolean completesInCheckInterval(CompletableFuture<?> future) {
+        try {
+            Uninterruptibles.getUninterruptibly(future, LEASE_CHECK_INTERVAL);
+            return true;
+        } catch (ExecutionException | TimeoutException _) {
+            return future.isDone();
+        }
+    }
+
     private boolean isSaturated(Lease lease) {
+        if (node.membership()
+                .getTopology()
+                .findHolder(lease)
+                .filter(node.peerSaturation()::isSaturated)
+                .isPresent()) {
+            return true;
+        }
         return isSuspected(lease)
                 && node.replicas()
                         .openReplica(database.id())
@@ -179,7 +218,7 @@ final class OwnerClient {
                 && node.membership()
                         .getTopology()
                         .findHolder(lease)
-                        .filter(holder -> !node.peers().awaitResponse(holder))
+                        .filter(holder -> !awaitOwner(lease, node.peers().checkResponse(holder), false))
                         .isPresent();
     }
 

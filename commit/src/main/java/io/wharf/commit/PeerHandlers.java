@@ -44,6 +44,9 @@ final class PeerHandlers {
                 (connection, request) -> CompletableFuture.completedFuture(PingResponse.newBuilder()
                         .setEpochMicros(node.environment().clock().readLocalMicros())
                         .setSlowWriteNanos(node.membership().getWriteProbe().getSlowWriteNanos())
+                        .setProcessToken(node.membership().getNode().processToken())
+                        .setHeartbeatSequence(node.membership().getHeartbeatSequence())
+                        .setWritesBlocked(owners.areWritesBlocked())
                         .build()
                         .toByteString()));
         server.registerHandler(
@@ -81,9 +84,8 @@ final class PeerHandlers {
         });
         server.registerHandler(
                 PeerMethod.SUBSCRIBE.getId(),
-                (connection, request) -> CompletableFuture.completedFuture(
-                        owners.handleSubscription(connection, SubscriptionRequest.parseFrom(request))
-                                .toByteString()));
+                (connection, request) -> owners.handleSubscription(connection, SubscriptionRequest.parseFrom(request))
+                        .thenApply(OwnerResponse::toByteString));
         server.registerHandler(PeerMethod.ACKNOWLEDGE_ANNOUNCEMENT.getId(), (connection, request) -> {
             Announcement announcement = Announcement.parseFrom(request);
             owners.acknowledgeAnnouncement(connection, announcement);

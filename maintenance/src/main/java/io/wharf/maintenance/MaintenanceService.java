@@ -23,7 +23,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MaintenanceService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MaintenanceService.class);
-    /** The groups that do the work, by preference. If none of them has a node, the first group by name does. */
-    private static final List<String> PREFERRED_GROUPS = List.of("maintenance", "etl", "dev");
 
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(100);
     private static final Duration SEAL_INTERVAL = Duration.ofMillis(500);
@@ -113,13 +110,7 @@ public final class MaintenanceService implements AutoCloseable {
     }
 
     private static Optional<String> chooseGroup(Topology topology) {
-        List<String> groupNames = topology.getUpNodes().stream()
-                .map(NodeRecord::getGroupName)
-                .sorted()
-                .toList();
-        return Stream.concat(PREFERRED_GROUPS.stream(), groupNames.stream())
-                .filter(groupNames::contains)
-                .findFirst();
+        return topology.getUpNodes().stream().map(NodeRecord::getGroupName).min(Topology.MAINTENANCE_GROUP_ORDER);
     }
 
     private void scheduleCompaction() {

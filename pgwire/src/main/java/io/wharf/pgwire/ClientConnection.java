@@ -31,6 +31,8 @@ final class ClientConnection implements SessionClient {
     private final ConnectionRegistry registry;
     private final int secretKey = RANDOM.nextInt();
     private long accountedBufferBytes;
+    private boolean drained;
+    private volatile boolean inTransaction;
     private volatile @Nullable QueryHandler handler;
     private volatile @Nullable WharfException terminationReason;
 
@@ -52,7 +54,11 @@ final class ClientConnection implements SessionClient {
                 case Startup.Login login -> serveLogin(login, processId);
             }
         } catch (RuntimeException exception) {
+            inTransaction = false;
             reportFatalError(createClientError(exception));
+            if (drained) {
+                transport.closeGracefully();
+            }
         } finally {
             reader.releaseMessage();
             registry.getBufferAccount().addBytes(-accountedBufferBytes);
@@ -69,6 +75,11 @@ final class ClientConnection implements SessionClient {
         if (transport.isExpired(nowNanos)) {
             transport.closeSocket();
         }
+    }
+
+    /** Returns whether a request or a transaction block has begun and not ended. */
+    boolean isInTransaction() {
+        return inTransaction;
     }
 
     /** Ends the connection after the request that it is serving. */
@@ -192,6 +203,9 @@ final class ClientConnection implements SessionClient {
             if (type == 'X') {
                 return;
             }
+            if (!inTransaction) {
+                beginTransaction();
+            }
             if (type == 'Q' && sessionHandler.hasDeferredPortals()) {
                 // An error of theirs discards the query, as it does any message before Sync.
                 skipsUntilSync = !handleMessage('H', sessionHandler, false);
@@ -209,7 +223,16 @@ final class ClientConnection implements SessionClient {
                 writer.writeReadyForQuery(sessionHandler.getSession().getTransactionStatus());
                 sessionHandler.getSession().acknowledgeCommit();
                 limitIdleBuffers();
+                inTransaction = sessionHandler.getSession().getTransactionStatus() != SqlSession.TransactionStatus.IDLE;
             }
+        }
+    }
+
+    private void beginTransaction() {
+        inTransaction = true;
+        drained = registry.isDrained(System.identityHashCode(this));
+        if (drained) {
+            throw Transport.createShutdownError().withHint("The request was not started. Connect again and repeat it.");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.pgwire;
 
+import com.google.common.collect.Comparators;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
@@ -9,12 +10,20 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The open connections of a server, by process id, and the limits on their number. */
 final class ConnectionRegistry {
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
+    /** Sessions end at about this interval, so that their logins do not overload the remaining nodes. */
+    private static final Duration DRAIN_INTERVAL = Duration.ofMillis(2);
+
+    private record Drain(long startNanos, int durationMillis) {}
+
+    private volatile @Nullable Drain drain;
     private final Map<Integer, ClientConnection> connections = new ConcurrentHashMap<>();
 
     private final ProtocolOptions options;
@@ -71,6 +80,29 @@ final class ConnectionRegistry {
     void closeExpiredConnections() {
         long nowNanos = System.nanoTime();
         connections.values().forEach(connection -> connection.closeIfExpired(nowNanos));
+    }
+
+    /** Makes each session end at its first transaction after a random time within the returned duration. */
+    Duration startDrain(Duration maxDuration) {
+        Duration duration = Comparators.min(DRAIN_INTERVAL.multipliedBy(getSessionCount()), maxDuration);
+        drain = new Drain(System.nanoTime(), (int) duration.toMillis());
+        return duration;
+    }
+
+    /** {@code randomKey} is a random number that is constant for the connection. */
+    boolean isDrained(int randomKey) {
+        Drain current = drain;
+        return current != null
+                && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.startNanos)
+                        >= Math.floorMod(randomKey, current.durationMillis + 1);
+    }
+
+    boolean hasConnections() {
+        return !connections.isEmpty();
+    }
+
+    boolean hasTransactions() {
+        return connections.values().stream().anyMatch(ClientConnection::isInTransaction);
     }
 
     void drainAllConnections() {

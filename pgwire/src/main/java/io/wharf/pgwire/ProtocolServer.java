@@ -1,11 +1,14 @@
 package io.wharf.pgwire;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.admission.SessionScheduler;
 import io.wharf.common.admission.SessionThread;
 import io.wharf.common.admission.SocketPoller;
 import io.wharf.engine.api.SqlService;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
@@ -26,6 +29,11 @@ public final class ProtocolServer implements AutoCloseable {
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+    /** How long a drain waits for the next request of an idle client, which then reads its 57P01 reliably. */
+    private static final Duration IDLE_CLIENT_TIMEOUT = Duration.ofSeconds(1);
+
     private final SqlService service;
     private final ProtocolOptions options;
     private final ServerSocket serverSocket = ServerSocketChannel.open().socket();
@@ -35,6 +43,8 @@ public final class ProtocolServer implements AutoCloseable {
     private final ScheduledExecutorService deadlineTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sql-deadlines").daemon().factory());
 
+    private volatile Duration closeTimeout = SHUTDOWN_TIMEOUT;
+
     private ProtocolServer(SqlService service, ProtocolOptions options) throws IOException {
         this.service = service;
         this.options = options;
@@ -42,9 +52,15 @@ public final class ProtocolServer implements AutoCloseable {
     }
 
     public static ProtocolServer start(SqlService service, ProtocolOptions options) throws IOException {
+        return start(service, options, Duration.ZERO);
+    }
+
+    /** While another process listens on the address, it tries again for up to {@code bindTimeout}. */
+    public static ProtocolServer start(SqlService service, ProtocolOptions options, Duration bindTimeout)
+            throws IOException {
         ProtocolServer server = new ProtocolServer(service, options);
         server.serverSocket.setReuseAddress(true);
-        server.serverSocket.bind(options.listenAddress(), ACCEPT_BACKLOG);
+        server.bindAddress(bindTimeout);
         long periodMillis = DEADLINE_CHECK_PERIOD.toMillis();
         var _ = server.deadlineTimer.scheduleWithFixedDelay(
                 FatalErrors.guardTask(server.registry::closeExpiredConnections),
@@ -64,6 +80,25 @@ public final class ProtocolServer implements AutoCloseable {
         return registry.getSessionCount();
     }
 
+    /**
+     * Stops accepting, and lets open transactions finish for up to {@code timeout}. The first request of each later transaction is not
+     * started, and ends its session with 57P01.
+     */
+    public void drainSessions(Duration timeout) throws IOException {
+        serverSocket.close();
+        // A process that waits for the port binds it meanwhile.
+        Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Duration idleTimeout = registry.startDrain(timeout.dividedBy(2)).plus(IDLE_CLIENT_TIMEOUT);
+        while (stopwatch.elapsed().compareTo(timeout) < 0
+                && (stopwatch.elapsed().compareTo(idleTimeout) < 0
+                        ? registry.hasConnections()
+                        : registry.hasTransactions())) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.multipliedBy(10));
+        }
+        closeTimeout = IDLE_CLIENT_TIMEOUT;
+    }
+
     /** Stops accepting, and disconnects each client with 57P01 after its current request. Slow requests are cancelled. */
     @Override
     public void close() throws IOException {
@@ -72,14 +107,27 @@ public final class ProtocolServer implements AutoCloseable {
         connectionThreads.shutdown();
         registry.drainAllConnections();
         try {
-            if (!connectionThreads.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-                LOG.info(
-                        "cancelling the {} sessions that are still busy after {}", getSessionCount(), SHUTDOWN_TIMEOUT);
+            if (!connectionThreads.awaitTermination(closeTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
+                LOG.info("cancelling the {} sessions that are still busy after {}", getSessionCount(), closeTimeout);
                 registry.closeAllConnections();
                 connectionThreads.awaitTermination(SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void bindAddress(Duration timeout) throws IOException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!serverSocket.isBound()) {
+            try {
+                serverSocket.bind(options.listenAddress(), ACCEPT_BACKLOG);
+            } catch (BindException exception) {
+                if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+                    throw exception;
+                }
+                Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+            }
         }
     }
 

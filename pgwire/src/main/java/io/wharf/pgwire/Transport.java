@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Transport {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
     private static final long NO_DEADLINE = 0;
+    private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
 
     private final Socket socket;
     private final SocketPoller.Registration registration;
@@ -163,6 +165,18 @@ final class Transport {
         }
     }
 
+    /** Ends the output, and discards the input until the client closes it. A reset could keep the client from reading its last error. */
+    void closeGracefully() {
+        try {
+            deadlineNanos = System.nanoTime() + LINGER_TIMEOUT.toNanos();
+            socket.shutdownOutput();
+            socketInput.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException exception) {
+            LOG.debug("the connection of {} ended while it was closing", socket.getRemoteSocketAddress(), exception);
+        }
+        closeSocket();
+    }
+
     /** May be called from any thread. */
     void closeSocket() {
         registration.close();
@@ -178,7 +192,7 @@ final class Transport {
         return new WharfException(SqlState.CONNECTION_FAILURE, "connection to client lost", cause);
     }
 
-    private static WharfException createShutdownError() {
+    static WharfException createShutdownError() {
         return new WharfException(SqlState.ADMIN_SHUTDOWN, "terminating connection because the node is shutting down");
     }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -317,6 +318,31 @@ class ProtocolServerTest {
                         .addMessage('f', "changed my mind")
                         .exchangeMessages())
                 .containsExactly("E 57014", "Z I");
+    }
+
+    @Test
+    void drainEndsSessionsOnlyBetweenTransactionsAndReleasesThePort() throws Exception {
+        RawClient idleClient = openSession();
+        RawClient client = openSession();
+        client.addMessage('Q', "begin").exchangeMessages();
+        ProtocolOptions samePort = ProtocolOptions.createDefault(
+                new InetSocketAddress(ADDRESS.getAddress(), server.getPort()), 1000, null);
+        FutureTask<Boolean> drain = new FutureTask<>(() -> {
+            server.drainSessions(LONG_TIMEOUT);
+            return true;
+        });
+        Thread.ofPlatform().start(drain);
+        ProtocolServer.start(service, samePort, LONG_TIMEOUT).close();
+
+        await().untilAsserted(
+                        () -> assertThat(idleClient.addMessage('Q', "count 1").exchangeMessages())
+                                .containsExactly("E 57P01", "closed"));
+        assertThat(client.addMessage('Q', "count 1").exchangeMessages()).endsWith("C DONE 1", "Z T");
+        assertThat(drain.isDone()).isFalse();
+        assertThat(client.addMessage('Q', "commit").exchangeMessages()).endsWith("Z I");
+        assertThat(client.addMessage('Q', "count 1;".repeat(500_000)).exchangeMessages())
+                .containsExactly("E 57P01", "closed");
+        assertThat(drain.get()).isTrue();
     }
 
     @Test

@@ -62,6 +62,11 @@ public final class ReplicatedObjectStore extends PaxosObjectStore implements Aut
         return router.listNodes();
     }
 
+    /** Makes reads fetch blobs from a replica in {@code zone} while that answers. */
+    public void preferZone(String zone) {
+        router.setLocalZone(zone);
+    }
+
     public StoreMembership getMembership() {
         return new StoreMembership(router);
     }

@@ -18,6 +18,10 @@ final class AvailabilityChecker {
                 history.reads.stream().filter(read -> read.snapshot() != null).mapToLong(Read::replyTime));
     }
 
+    History getHistory() {
+        return history;
+    }
+
     List<Interval> getWriteGaps() {
         return writeGaps;
     }

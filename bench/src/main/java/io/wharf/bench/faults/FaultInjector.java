@@ -17,6 +17,7 @@ import java.util.Random;
 /** Injects one fault at a time into a local cluster, and repairs it. Each starts from a healthy cluster. */
 final class FaultInjector {
     private static final Duration MAJORITY_PAUSE = Duration.ofSeconds(19);
+    private static final Duration THROTTLE_PAUSE = Duration.ofMillis(300);
     private static final long MIN_FAULT_MILLIS = 500;
     /** Long enough for the eviction of a compute node and the exclusion of a storage node. */
     private static final long MAX_FAULT_MILLIS = 7_000;
@@ -25,6 +26,7 @@ final class FaultInjector {
     private final LocalNodes cluster;
     private final String database;
     private final Random random;
+    private long repairTime;
 
     /** The "owner" is that of {@code database}. */
     FaultInjector(Run run, LocalNodes cluster, String database) {
@@ -45,18 +47,26 @@ final class FaultInjector {
                 }
                 FaultKind kind = remainingKinds.removeLast();
                 Clock.sleep(Duration.ofMillis(random.nextLong(1_000, 3_000)));
-                List<Node> nodes = chooseNodes(kind, cluster.awaitHealthyCluster());
+                LocalNodes.Status status = cluster.awaitHealthyCluster();
+                long startEpoch = status.epochs().getOrDefault(database, 0L);
+                List<Node> nodes = chooseNodes(kind, status);
                 run.printProgress("Fault %d: %s of %s"
                         .formatted(
                                 faults.size() + 1,
                                 kind,
                                 nodes.stream().map(Node::id).toList()));
                 long startTime = Clock.getNanos();
+                repairTime = startTime;
                 try {
                     injectFault(kind, nodes, Duration.ofMillis(random.nextLong(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS)));
-                    cluster.awaitHealthyCluster();
+                    status = cluster.awaitHealthyCluster();
                 } finally {
-                    faults.add(new Fault(kind, nodes, new Interval(startTime, Clock.getNanos())));
+                    faults.add(new Fault(
+                            kind,
+                            nodes,
+                            new Interval(startTime, Clock.getNanos()),
+                            repairTime,
+                            status.epochs().getOrDefault(database, 0L) - startEpoch));
                 }
             }
         } finally {
@@ -81,12 +91,19 @@ final class FaultInjector {
                 .findFirst()
                 .orElseThrow();
         return switch (kind) {
-            case KILL_OWNER, PAUSE_OWNER, STOP_OWNER -> List.of(owner);
+            case KILL_OWNER, PAUSE_OWNER, STOP_OWNER, THROTTLE_OWNER -> List.of(owner);
             case KILL_COMPUTE, PAUSE_COMPUTE -> compute.subList(0, 1);
             case KILL_STORAGE, PAUSE_STORAGE, EMPTY_STORAGE, ROLL_BACK_STORAGE -> storage.subList(0, 1);
             case KILL_OWNER_AND_STORAGE -> List.of(owner, storage.getFirst());
             case PAUSE_STORAGE_MAJORITY -> storage.subList(0, 2);
             case KILL_ALL -> nodes;
+            case LOSE_ZONE ->
+                owner.zone().isEmpty()
+                        ? List.of(owner, storage.getFirst())
+                        : nodes.stream()
+                                .filter(node -> node.zone().equals(owner.zone()))
+                                .toList();
+            case ROLLING_RESTART -> compute;
         };
     }
 
@@ -95,8 +112,29 @@ final class FaultInjector {
             case PAUSE_OWNER, PAUSE_COMPUTE, PAUSE_STORAGE, PAUSE_STORAGE_MAJORITY -> {
                 cluster.sendSignal("STOP", nodes);
                 Clock.sleep(kind == FaultKind.PAUSE_STORAGE_MAJORITY ? MAJORITY_PAUSE : duration);
+                repairTime = Clock.getNanos();
                 cluster.sendSignal("CONT", nodes);
                 return;
+            }
+            case THROTTLE_OWNER -> {
+                for (long count = MAX_FAULT_MILLIS / THROTTLE_PAUSE.toMillis(); count > 0; count--) {
+                    cluster.sendSignal("STOP", nodes);
+                    Clock.sleep(THROTTLE_PAUSE);
+                    cluster.sendSignal("CONT", nodes);
+                    repairTime = Clock.getNanos();
+                    Clock.sleep(THROTTLE_PAUSE.dividedBy(4));
+                }
+                return;
+            }
+            case ROLLING_RESTART -> {
+                cluster.restartNodes();
+                repairTime = Clock.getNanos();
+                return;
+            }
+            case LOSE_ZONE -> {
+                cluster.sendSignal("STOP", nodes);
+                Clock.sleep(Duration.ofMillis(MAX_FAULT_MILLIS));
+                cluster.endNodes("KILL", nodes);
             }
             case STOP_OWNER -> cluster.endNodes("TERM", nodes);
             case KILL_OWNER, KILL_COMPUTE, KILL_STORAGE, KILL_OWNER_AND_STORAGE, KILL_ALL ->
@@ -108,6 +146,7 @@ final class FaultInjector {
             case ROLL_BACK_STORAGE -> rollBackDirectory(nodes.getFirst());
         }
         Clock.sleep(duration);
+        repairTime = Clock.getNanos();
         cluster.startNodes();
     }
 

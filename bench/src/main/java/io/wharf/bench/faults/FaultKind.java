@@ -17,5 +17,11 @@ enum FaultKind {
     KILL_OWNER_AND_STORAGE,
     /** A pause that is long enough for commits to end in 40003. */
     PAUSE_STORAGE_MAJORITY,
-    KILL_ALL
+    KILL_ALL,
+    /** Repeated pauses of 0.3 s, as under a CPU quota or garbage collection. The owner should keep its leases. */
+    THROTTLE_OWNER,
+    /** The nodes of the owner's zone fall silent, and then restart. Without zones, those are the owner and one storage node. */
+    LOSE_ZONE,
+    /** {@code cluster restart}. */
+    ROLLING_RESTART
 }

@@ -15,13 +15,32 @@ import java.util.stream.Stream;
 record GapReport(List<AvailabilityChecker> databases, Report report) {
     private static final Duration MIN_REPORTED_GAP = Duration.ofMillis(500);
 
+    private static final Duration SLOW_REQUEST_DURATION = Duration.ofMillis(200);
+
     private record Gaps(double writeGapMillis, double readGapMillis) {}
+
+    /**
+     * One fault's row.
+     *
+     * @param mainWriteGapMillis that of the first database, whose frequent writes measure it more exactly
+     * @param gapAfterRepairMillis how long after the repair every database had acknowledged a write
+     * @param slowRequests the {@link Call}s that took over 200 ms
+     */
+    private record FaultRow(
+            double writeGapMillis,
+            double mainWriteGapMillis,
+            double readGapMillis,
+            double gapAfterRepairMillis,
+            double maxRequestMillis,
+            long slowRequests,
+            long failedRequests,
+            long takeovers) {}
 
     /** Adds one row for each fault. */
     void reportFaults(List<Fault> faults) {
         for (int index = 0; index < faults.size(); index++) {
             Fault fault = faults.get(index);
-            report.addRow("faults", (index + 1) + " " + fault.kind(), measureGaps(fault.interval()));
+            report.addRow("faults", (index + 1) + " " + fault.kind(), describeFault(fault));
         }
     }
 
@@ -46,6 +65,29 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
                             .toString(),
                     measureGaps(stall));
         }
+    }
+
+    private FaultRow describeFault(Fault fault) {
+        Gaps gaps = measureGaps(fault.interval());
+        List<Call> calls = databases.stream()
+                .flatMap(database -> database.getHistory().calls.stream())
+                .filter(call -> call.interval().overlapsInterval(fault.interval()))
+                .toList();
+        Stream<Interval> gapsAfterRepair = databases.stream()
+                .flatMap(database -> database.getWriteGaps().stream())
+                .filter(gap -> gap.startTime() <= fault.repairTime() && fault.repairTime() < gap.endTime())
+                .map(gap -> new Interval(fault.repairTime(), gap.endTime()));
+        return new FaultRow(
+                gaps.writeGapMillis,
+                findLongestMillis(databases.getFirst().getWriteGaps().stream(), fault.interval()),
+                gaps.readGapMillis,
+                findLongestMillis(gapsAfterRepair, fault.interval()),
+                findLongestMillis(calls.stream().map(Call::interval), fault.interval()),
+                calls.stream()
+                        .filter(call -> call.interval().getNanos() > SLOW_REQUEST_DURATION.toNanos())
+                        .count(),
+                calls.stream().filter(Call::failed).count(),
+                fault.takeoverCount());
     }
 
     private Gaps measureGaps(Interval interval) {

@@ -12,6 +12,7 @@ final class History {
     final String database;
     final Queue<Write> writes = new ConcurrentLinkedQueue<>();
     final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+    final Queue<Call> calls = new ConcurrentLinkedQueue<>();
     /** Whether a write that ended in 40003 committed, by write id, if the lookup of its transaction id decided that. */
     final Map<Long, Boolean> lookups = new ConcurrentHashMap<>();
 

@@ -22,18 +22,18 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    record Node(String id, String group, long processId) {
+    record Node(String id, String role, String group, String zone, long processId) {
         boolean isStorage() {
-            return group.equals("storage");
+            return role.equals("storage");
         }
 
         boolean isWitness() {
-            return id.equals("witness");
+            return role.equals("witness");
         }
     }
 
-    /** The nodes, and the owner of each database by name. */
-    record Status(List<Node> nodes, Map<String, String> ownerIds) {}
+    /** The nodes, and the owner and the epoch of each database by name. */
+    record Status(List<Node> nodes, Map<String, String> ownerIds, Map<String, Long> epochs) {}
 
     /** Returns once all nodes are up and all databases accept writes. */
     Status awaitHealthyCluster() throws IOException {
@@ -51,14 +51,21 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
                         nodes.valueStream()
                                 .map(node -> new Node(
                                         node.path("id").asText(),
+                                        node.path("role").asText(),
                                         node.path("group").asText(),
+                                        node.path("zone").asText(),
                                         node.path("pid").asLong()))
                                 .toList(),
                         databases
                                 .valueStream()
                                 .collect(Collectors.toMap(
                                         database -> database.path("name").asText(),
-                                        database -> database.path("owner_node").asText())));
+                                        database -> database.path("owner_node").asText())),
+                        databases
+                                .valueStream()
+                                .collect(Collectors.toMap(
+                                        database -> database.path("name").asText(),
+                                        database -> database.path("epoch").asLong())));
             }
             if (Clock.getNanos() > deadline) {
                 throw new IOException("the cluster did not recover within %d s: %s %s"
@@ -71,6 +78,10 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
     /** Starts all nodes that are not running. */
     void startNodes() throws IOException {
         runClusterCommand("start");
+    }
+
+    void restartNodes() throws IOException {
+        runClusterCommand("restart");
     }
 
     void sendSignal(String signalName, List<Node> nodes) throws IOException {

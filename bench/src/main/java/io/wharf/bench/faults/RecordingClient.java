@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.postgresql.core.TransactionState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends each request once and records it with its reply. It opens a new session when one is lost. One thread uses it. */
+/** Records each attempt of a request with its reply. It opens a new session when one is lost. One thread uses it. */
 final class RecordingClient implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordingClient.class);
 
@@ -28,6 +29,7 @@ final class RecordingClient implements AutoCloseable {
     /** pgjdbc names even plain statements, and closes them only after a garbage collection, so they would reach the session's limit. */
     private static final int REQUESTS_PER_DEALLOCATION = 500;
 
+    private static final Set<String> CONFLICT_STATES = Set.of("40001", "23505");
     private static final Set<String> EXPECTED_STATES = Set.of("40001", "23505", "72000", "53100");
 
     private final Run run;
@@ -43,6 +45,7 @@ final class RecordingClient implements AutoCloseable {
     private boolean strong;
     private int requestCount;
     private @Nullable Write lastOwnWrite;
+    private @Nullable SQLException lastFailure;
 
     RecordingClient(
             Run run, Group group, History history, Ledger ledger, OutcomeLookups lookups, SplittableRandom random) {
@@ -56,6 +59,38 @@ final class RecordingClient implements AutoCloseable {
 
     /** Sends a write, unless the node cannot be reached. */
     void sendWrite(WriteKind kind) {
+        Call call = runCall(() -> attemptWrite(kind));
+        if (kind != WriteKind.MERGE) {
+            history.calls.add(call);
+        }
+    }
+
+    /** Reads a snapshot, and returns whether that succeeded. */
+    @CanIgnoreReturnValue
+    boolean sendRead() {
+        history.calls.add(runCall(this::attemptRead));
+        return lastFailure == null;
+    }
+
+    private Call runCall(Runnable attempt) {
+        long startTime = Clock.getNanos();
+        Optional<SQLException> failure = runAttempt(attempt);
+        if (failure.filter(Client::isSessionEnd).isPresent()) {
+            failure = runAttempt(attempt);
+        }
+        return new Call(
+                new Interval(startTime, Clock.getNanos()),
+                failure.filter(exception -> !CONFLICT_STATES.contains(String.valueOf(exception.getSQLState())))
+                        .isPresent());
+    }
+
+    private Optional<SQLException> runAttempt(Runnable attempt) {
+        lastFailure = null;
+        attempt.run();
+        return Optional.ofNullable(lastFailure);
+    }
+
+    private void attemptWrite(WriteKind kind) {
         Connection current;
         try {
             current = openSession();
@@ -86,9 +121,7 @@ final class RecordingClient implements AutoCloseable {
         }
     }
 
-    /** Reads a snapshot, and returns whether that succeeded. */
-    @CanIgnoreReturnValue
-    boolean sendRead() {
+    private void attemptRead() {
         long sendTime = Clock.getNanos();
         try {
             Snapshot snapshot = Ledger.readSnapshot(openSession());
@@ -96,12 +129,11 @@ final class RecordingClient implements AutoCloseable {
                     Math.max(sessionStartTime, strong ? sendTime : sendTime - Observation.PROMISED_STALENESS.toNanos());
             history.reads.add(
                     new Read(sessionId, group, sendTime, Clock.getNanos(), visibleTime, lastOwnWrite, snapshot, ""));
-            return true;
+
         } catch (SQLException exception) {
             history.reads.add(
                     new Read(sessionId, group, sendTime, Clock.getNanos(), 0, null, null, describeFailure(exception)));
             handleFailure("read", exception);
-            return false;
         }
     }
 
@@ -153,7 +185,9 @@ final class RecordingClient implements AutoCloseable {
 
     /** Reports an error that the interface does not list, and makes the client ready for its next request. */
     private void handleFailure(String request, SQLException exception) {
+        lastFailure = exception;
         if (!Client.isRefusal(exception)
+                && !Client.isSessionEnd(exception)
                 && !Client.isOutcomeUnknown(exception)
                 && !Client.isConnectFailure(exception)
                 && !EXPECTED_STATES.contains(String.valueOf(exception.getSQLState()))) {
@@ -162,6 +196,7 @@ final class RecordingClient implements AutoCloseable {
         try {
             if (!(connection instanceof BaseConnection current)
                     || current.isClosed()
+                    || Client.isSessionEnd(exception)
                     || String.valueOf(exception.getSQLState()).startsWith("08")) {
                 close();
             } else if (current.getTransactionState() != TransactionState.IDLE) {

@@ -31,6 +31,15 @@ public final class Client implements AutoCloseable {
         T run(Connection connection) throws SQLException;
     }
 
+    /** The session ended before a COPY had sent any row. pgjdbc reports that as a lost connection, without the server's error. */
+    private static final class CopyNotStartedException extends SQLException {
+        private static final long serialVersionUID = 1;
+
+        CopyNotStartedException(SQLException cause) {
+            super(cause.getMessage(), cause.getSQLState(), cause);
+        }
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Client.class);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
     private static final long MAX_BACKOFF_MILLIS = 200;
@@ -68,12 +77,16 @@ public final class Client implements AutoCloseable {
         return "08001".equals(exception.getSQLState());
     }
 
+    /** Returns whether the session has ended without applying the request, as at a planned restart of its node. */
+    public static boolean isSessionEnd(SQLException exception) {
+        return "57P01".equals(exception.getSQLState()) || exception instanceof CopyNotStartedException;
+    }
+
     /** Returns whether a write that failed with {@code exception} may nevertheless have committed. */
     public static boolean isOutcomeUnknown(SQLException exception) {
         String state = String.valueOf(exception.getSQLState());
         return state.equals("40003")
-                || state.equals("57P01")
-                || (state.startsWith("08") && !isConnectFailure(exception));
+                || (state.startsWith("08") && !isConnectFailure(exception) && !isSessionEnd(exception));
     }
 
     public static PreparedStatement prepareStatement(Connection connection, String sql, List<?> parameters)
@@ -100,7 +113,7 @@ public final class Client implements AutoCloseable {
         }
     }
 
-    /** Runs {@code attempt} until it neither conflicts nor is refused, or until the retry timeout. */
+    /** Runs {@code attempt} until it neither conflicts, nor is refused, nor meets the end of its session, or until the retry timeout. */
     public <T> T sendRequest(Attempt<T> attempt) throws SQLException {
         long deadline = Long.MAX_VALUE;
         for (long backoffMillis = 1; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
@@ -109,7 +122,8 @@ public final class Client implements AutoCloseable {
             } catch (SQLException exception) {
                 Connection failedConnection = connection;
                 if (failedConnection != null
-                        && String.valueOf(exception.getSQLState()).startsWith("08")) {
+                        && (isSessionEnd(exception)
+                                || String.valueOf(exception.getSQLState()).startsWith("08"))) {
                     // The driver does not mark a connection as closed after an I/O error in COPY.
                     failedConnection.abort(Runnable::run);
                 }
@@ -118,7 +132,9 @@ public final class Client implements AutoCloseable {
                 deadline = Math.min(deadline, Clock.getNanos() + RETRY_TIMEOUT.toNanos());
                 if (closed
                         || Clock.getNanos() > deadline
-                        || !(refused || CONFLICT_STATES.contains(String.valueOf(exception.getSQLState())))) {
+                        || !(refused
+                                || isSessionEnd(exception)
+                                || CONFLICT_STATES.contains(String.valueOf(exception.getSQLState())))) {
                     throw exception;
                 }
                 Clock.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis + 1)));
@@ -195,7 +211,12 @@ public final class Client implements AutoCloseable {
     /** Makes one attempt of a COPY. */
     public static long copyRows(Connection connection, String table, int blockCount, IntFunction<byte[]> formatBlock)
             throws SQLException {
-        CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
+        CopyIn copy;
+        try {
+            copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN");
+        } catch (SQLException exception) {
+            throw "08006".equals(exception.getSQLState()) ? new CopyNotStartedException(exception) : exception;
+        }
         for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
             byte[] block = formatBlock.apply(blockIndex);
             copy.writeToCopy(block, 0, block.length);

@@ -21,8 +21,8 @@ class HistoryCheckersTest {
     private static final int COUNTER_COUNT = 10;
     private static final Effect EFFECT = new Effect(2, 14, 7, 7);
     private static final Duration MAX_GAP = Duration.ofSeconds(15);
-    private static final LocalNodes.Node INGEST_NODE = new LocalNodes.Node("ingest-0", "ingest", 1);
-    private static final LocalNodes.Node STORAGE_NODE = new LocalNodes.Node("storage-0", "storage", 2);
+    private static final LocalNodes.Node INGEST_NODE = new LocalNodes.Node("ingest-0", "compute", "ingest", "", 1);
+    private static final LocalNodes.Node STORAGE_NODE = new LocalNodes.Node("storage-0", "storage", "storage", "", 2);
 
     private final History history = new History("test");
     private final Map<Long, FinalState.Rows> appliedRows = new HashMap<>();
@@ -183,19 +183,21 @@ class HistoryCheckersTest {
         AvailabilityChecker checker = new AvailabilityChecker(history, createInterval(0, 20));
         checker.checkGaps(
                 MAX_GAP,
-                List.of(new Fault(FaultKind.KILL_ALL, List.of(STORAGE_NODE, STORAGE_NODE), createInterval(1, 10))),
+                List.of(new Fault(
+                        FaultKind.KILL_ALL, List.of(STORAGE_NODE, STORAGE_NODE), createInterval(1, 10), 0, 0)),
                 verdicts);
         assertThat(brokenPromises).isEmpty();
         checker.checkGaps(
                 MAX_GAP,
-                List.of(new Fault(FaultKind.KILL_STORAGE, List.of(STORAGE_NODE), createInterval(1, 10))),
+                List.of(new Fault(FaultKind.KILL_STORAGE, List.of(STORAGE_NODE), createInterval(1, 10), 0, 0)),
                 verdicts);
         assertThat(brokenPromises).containsExactly(Promise.WRITES_RESUME, Promise.READS_CONTINUE);
     }
 
     @Test
     void rejectsFailedReadOutsideTheGroupOfTheFault() {
-        List<Fault> faults = List.of(new Fault(FaultKind.KILL_OWNER, List.of(INGEST_NODE), createInterval(1, 10)));
+        List<Fault> faults =
+                List.of(new Fault(FaultKind.KILL_OWNER, List.of(INGEST_NODE), createInterval(1, 10), 0, 0));
         AvailabilityChecker checker = new AvailabilityChecker(history, createInterval(0, 10));
         history.reads.add(new Read(1, Group.INGEST, toNanos(2), toNanos(3), 0, null, null, "08006"));
         checker.checkFailedReads(faults, verdicts);

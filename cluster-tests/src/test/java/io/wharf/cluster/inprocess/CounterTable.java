@@ -132,7 +132,7 @@ public final class CounterTable {
     }
 
     @CanIgnoreReturnValue
-    long putCounter(long id, long value) {
+    public long putCounter(long id, long value) {
         return putRange(id, 1, value);
     }
 
@@ -145,7 +145,7 @@ public final class CounterTable {
 
     /** Adds 1 to a counter, and like an autocommit statement runs again after a conflict. */
     @CanIgnoreReturnValue
-    long incrementCounter(long id) {
+    public long incrementCounter(long id) {
         try (PinnedSnapshot snapshot = acquireSnapshot()) {
             return recordVersion(database.commitTransaction(
                     stageIncrement(snapshot.getState(), id), (stale, state) -> stageIncrement(state, id)));

@@ -2,6 +2,8 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.Topology;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +40,24 @@ class LeaseBalanceTest extends InProcessCluster {
                     .as("the database moves at most once")
                     .isBetween(1L, 2L);
         }
+    }
+
+    @Test
+    void aBusyDatabaseGetsANodeOfItsOwn() {
+        setOptions(createOptions(Duration.ofHours(1), Duration.ofMillis(200), TIMEOUT, TIMEOUT));
+        InProcessNode first = startNode("ingest-0");
+        startNode("ingest-1");
+        IntStream.range(0, 3).forEach(index -> first.createCounters("idle" + index));
+        CounterTable counters = first.createCounters(DATABASE);
+
+        waitUntilAsserted(() -> {
+            IntStream.range(0, 20).forEach(_ -> counters.incrementCounter(1));
+            Topology topology = catalog.readTopology();
+            assertThat(topology.listHeldDatabases(
+                            topology.findHolder(readLease(DATABASE)).orElseThrow()))
+                    .extracting(DatabaseRecord::name)
+                    .containsExactly(DATABASE);
+        });
     }
 
     @Test

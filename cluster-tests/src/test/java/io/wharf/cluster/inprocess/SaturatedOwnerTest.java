@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.common.SqlState;
 import io.wharf.common.rpc.RpcClient;
 import io.wharf.common.rpc.RpcException;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 class SaturatedOwnerTest extends InProcessCluster {
     @Test
-    @KnownIssue(failurePattern = "CANNOT_CONNECT_NOW")
     void anOwnerThatAnswersPingsTooLateIsOverloaded() {
         setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(2), TIMEOUT));
         InProcessNode owner = startNode("ingest-0");

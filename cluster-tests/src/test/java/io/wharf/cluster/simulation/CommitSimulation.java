@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 
 /** One seeded run: clients and faults on five nodes, then recovery, then the checks of the history and of storage. */
 public final class CommitSimulation {
-    private static final String MAIN_DATABASE = "freight";
+    static final String MAIN_DATABASE = "freight";
     private static final String DROPPED_DATABASE = "scratch";
     /** The ingest group has a relay whichever node is the owner. */
     private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "ingest", "etl", "maintenance");
@@ -53,8 +53,8 @@ public final class CommitSimulation {
     boolean clientsStopped;
 
     private final InMemoryObjectStore store = new InMemoryObjectStore();
-    private final Catalog catalog = new Catalog(store);
-    private final List<SimulatedNode> nodes = new ArrayList<>();
+    final Catalog catalog = new Catalog(store);
+    final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, History> historiesByDatabaseId = new TreeMap<>();
     private final double storeFaultProbability;
     private final PlantedBug bug;
@@ -62,7 +62,7 @@ public final class CommitSimulation {
     /** Holds for negative seeds. */
     final boolean writesPartialRows;
 
-    private CommitSimulation(long seed, PlantedBug bug, Path directory) {
+    CommitSimulation(long seed, PlantedBug bug, Path directory) {
         this.writesPartialRows = seed < 0;
         this.scheduler = Scheduler.createCurrent(seed);
         this.bug = bug;
@@ -100,13 +100,18 @@ public final class CommitSimulation {
         return scheduler.random.nextInt(5) == 0 ? DROPPED_DATABASE : MAIN_DATABASE;
     }
 
-    private void runPhases() {
+    /** Starts the nodes, the first of which owns the main database. */
+    void startCluster() {
         for (String groupName : GROUP_NAMES) {
             nodes.add(new SimulatedNode(this, groupName, nodes.size() + 1));
             nodes.getLast().startProcess();
         }
         waitUntilSuccessful(nodes.getFirst(), workload -> workload.createDatabase(MAIN_DATABASE));
         waitUntilSuccessful(nodes.getLast(), workload -> workload.createDatabase(DROPPED_DATABASE));
+    }
+
+    private void runPhases() {
+        startCluster();
         scheduler.injectsFaults = true;
         while (scheduler.getNowNanos() < FAULT_PERIOD.toNanos()) {
             scheduler.sleepNanos(scheduler.drawNanos(MAX_FAULT_INTERVAL));
@@ -147,6 +152,7 @@ public final class CommitSimulation {
             case KILL -> victim.killProcess();
             case SHUTDOWN -> victim.stopProcess();
             case PAUSE -> scheduler.pauseProcess(victim.process);
+            case SATURATION -> network.saturateThreads(victim.process, durationNanos);
             case OUTBOUND_PARTITION ->
                 nodes.forEach(node -> network.cutLink(victim.process.name, node.process.name, durationNanos));
             case INBOUND_PARTITION ->
@@ -235,6 +241,7 @@ public final class CommitSimulation {
         KILL,
         SHUTDOWN,
         PAUSE,
+        SATURATION,
         OUTBOUND_PARTITION,
         INBOUND_PARTITION,
         STORAGE_PARTITION,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CommitSimulationTest {
     private static final long FIRST_SEED = Long.getLong("wharf.simulation.firstSeed", 0);
     private static final long SEED_COUNT = Long.getLong("wharf.simulation.seeds", 30);
+    private static final int SEEDS_PER_EVENT_RUN = 10;
     private static final int MAX_PLANTED_BUG_SEED_COUNT = 500;
     private static final ClassLoader LOADER = new SimulationClassLoader();
 
@@ -67,12 +69,28 @@ class CommitSimulationTest {
         throw new AssertionError(bug + " passed " + MAX_PLANTED_BUG_SEED_COUNT + " seeds");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void boundsTheWriteGap(FailoverEvent event) throws ReflectiveOperationException {
+        long maxGapNanos = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, SEEDS_PER_EVENT_RUN); seed++) {
+            maxGapNanos = Math.max(maxGapNanos, runSeed(LOADER, FailoverSimulation.class, seed, event));
+        }
+        System.out.println(event + " has a write gap of up to "
+                + Duration.ofNanos(maxGapNanos).toMillis() + " ms");
+    }
+
     @CanIgnoreReturnValue
     private long runSeed(ClassLoader loader, long seed, PlantedBug bug) throws ReflectiveOperationException {
+        return runSeed(loader, CommitSimulation.class, seed, bug);
+    }
+
+    private long runSeed(ClassLoader loader, Class<?> simulation, long seed, Enum<?> variant)
+            throws ReflectiveOperationException {
         try {
-            return (Long) loader.loadClass(CommitSimulation.class.getName())
+            return (Long) loader.loadClass(simulation.getName())
                     .getMethod("runSeed", long.class, String.class, Path.class)
-                    .invoke(null, seed, bug.name(), directory);
+                    .invoke(null, seed, variant.name(), directory);
         } catch (InvocationTargetException e) {
             throw new AssertionError(
                     "seed %d failed; repeat it with -Dwharf.simulation.firstSeed=%d -Dwharf.simulation.seeds=1"

@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
     private final double faultProbability;
     private final Set<Link> cutLinks = new HashSet<>();
     private final Map<Integer, Server> serversByPort = new TreeMap<>();
+    private final Map<String, Long> saturationEndNanos = new HashMap<>();
     private int connectionCount;
 
     SimulatedNetwork(Scheduler scheduler, double faultProbability) {
@@ -63,11 +64,27 @@ public final class SimulatedNetwork {
     private void sendMessage(SimulatedProcess source, SimulatedProcess target, Runnable delivery) {
         if (!cutLinks.contains(new Link(source.name, target.name)) && !scheduler.drawFault(faultProbability)) {
             Duration maxDelay = scheduler.drawFault(faultProbability) ? MAX_LATE_DELAY : MAX_LATENCY;
-            scheduler.scheduleThread(target, scheduler.drawNanos(maxDelay), delivery);
+            scheduler.scheduleThread(target, scheduler.drawNanos(maxDelay) + computeBacklogNanos(target), delivery);
         }
     }
 
+    /** Blocks the RPC threads of {@code process} for {@code durationNanos}, while its other threads continue. */
+    void saturateThreads(SimulatedProcess process, long durationNanos) {
+        saturationEndNanos.put(process.name, scheduler.getNowNanos() + durationNanos);
+    }
+
+    private long computeBacklogNanos(SimulatedProcess process) {
+        return Math.max(0, saturationEndNanos.getOrDefault(process.name, 0L) - scheduler.getNowNanos());
+    }
+
     public final class Transport {
+        public CompletableFuture<?> probeThreads() {
+            CompletableFuture<Boolean> result = new CompletableFuture<>();
+            SimulatedProcess process = scheduler.getRunningProcess();
+            scheduler.scheduleThread(process, computeBacklogNanos(process), () -> result.complete(true));
+            return result;
+        }
+
         public Server createServer() {
             return new Server();
         }

@@ -21,6 +21,8 @@ import java.util.function.Consumer;
 final class SimulatedNode {
     private static final Duration MAX_OPERATION_INTERVAL = Duration.ofMillis(900);
     private static final Duration MAX_MAINTENANCE_INTERVAL = Duration.ofSeconds(3);
+    private static final int ZONE_COUNT = 3;
+    private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(1);
     private static final Duration MAX_DOWNTIME = Duration.ofSeconds(6);
 
     final NodeAddress address;
@@ -38,7 +40,8 @@ final class SimulatedNode {
     SimulatedNode(CommitSimulation simulation, String groupName, int port) {
         this.simulation = simulation;
         this.scheduler = simulation.scheduler;
-        this.address = new NodeAddress(groupName + "-" + port, groupName, "127.0.0.1", port, 0);
+        this.address =
+                new NodeAddress(groupName + "-" + port, groupName, "127.0.0.1", port, 0, "zone-" + port % ZONE_COUNT);
     }
 
     /** Starts a process. One that cannot register exits and is started again. */
@@ -69,6 +72,8 @@ final class SimulatedNode {
         startOperation(current -> {
             if (!current.stopping) {
                 current.stopping = true;
+                current.service.handOverDatabases();
+                scheduler.sleepNanos(scheduler.drawNanos(MAX_DRAIN_DURATION));
                 current.service.close();
                 killProcess();
             }

@@ -32,6 +32,12 @@ final class SimulatedStore implements ObjectStore {
     /** Log entries with transactions are refused until this time, although one replica may still accept them. */
     long fullUntilNanos;
 
+    /** Whether a request that fails may still take effect. */
+    boolean appliesFailedRequests = true;
+
+    /** Added to every request. */
+    Duration extraLatency = Duration.ZERO;
+
     private final Scheduler scheduler;
     private final InMemoryObjectStore store;
     private final double faultProbability;
@@ -176,13 +182,13 @@ final class SimulatedStore implements ObjectStore {
             throw new StoreUnavailableException("simulated timeout of " + description, null);
         }
         T result = applyRequest(description, operation, drawMaxLatency()).join();
-        scheduler.sleepNanos(scheduler.drawNanos(drawMaxLatency()));
+        scheduler.sleepNanos(scheduler.drawNanos(drawMaxLatency()) + extraLatency.toNanos());
         return result;
     }
 
     /** The request is lost, or takes effect before or long after its caller has given up. */
     private void abandonRequest(String description, Supplier<?> operation) {
-        if (scheduler.random.nextBoolean()) {
+        if (appliesFailedRequests && scheduler.random.nextBoolean()) {
             applyRequest(description, operation, scheduler.random.nextBoolean() ? MAX_LATENCY : MAX_LATE_DELAY);
         }
     }

@@ -60,6 +60,11 @@ public record CommitOptions(
                 MemoryUse.DATABASE_STATES.getLimitBytes());
     }
 
+    /** Returns how long an owner may show no activity at all before its standby takes its leases. */
+    public Duration getStandbyTimeout() {
+        return failureTimeout.dividedBy(3);
+    }
+
     /** Returns how long a manifest put may take before the owner refuses writes and stops renewing its leases. */
     public Duration getStallTimeout() {
         return responseTimeout.multipliedBy(2);

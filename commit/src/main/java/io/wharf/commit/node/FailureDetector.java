@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +57,12 @@ public final class FailureDetector {
 
     /** A node that has refused every connection may be behind a firewall, so it must also miss this many heartbeats. */
     private static final int MISSED_HEARTBEAT_COUNT = 3;
+
+    /** A node that reports saturation may miss pings for this many failure timeouts. */
+    private static final int SATURATION_TIMEOUT_FACTOR = 3;
+
+    /** An exiting process may accept and reset a few connections before its port closes. */
+    private static final int MAX_EXIT_PING_COUNT = 3;
 
     private enum Failure {
         CONNECTION_REFUSED("it refuses connections"),
@@ -88,6 +95,12 @@ public final class FailureDetector {
 
         /** Whether a slow read has reset {@link #unchangedNanos} since the heartbeat last changed. */
         boolean wasReset;
+
+        /** Whether the last heartbeat that was read reported saturation. */
+        boolean saturated;
+
+        /** The last durable heartbeat according to a ping response. */
+        volatile long reportedHeartbeatSequence;
 
         boolean readFailed;
         long readAtNanos;
@@ -130,8 +143,8 @@ public final class FailureDetector {
     private final ClusterClock clock;
     private final Executor executor;
     private final PartitionGuard partitionGuard;
-    private final Map<NodeRecord, Watch> watches = new HashMap<>();
-    private Map<NodeRecord, Integer> ranks = Map.of();
+    private final Map<NodeRecord, Watch> watches = new ConcurrentHashMap<>();
+    private volatile Map<NodeRecord, Integer> ranks = Map.of();
     private Set<NodeRecord> pingedNodes = Set.of();
     private long rankedRevision;
     private long watcherIncarnation;
@@ -155,6 +168,36 @@ public final class FailureDetector {
         this.clock = environment.clock();
         this.watchAllUntilNanos = ticker.read();
         this.partitionGuard = new PartitionGuard(membership.getTopology(), environment);
+        peers.setControlDisconnectListener(this::handleDisconnect);
+    }
+
+    /** Lets a standby evict a crashed node at once, instead of at the next check. */
+    private void handleDisconnect(String nodeId) {
+        NodeRecord node = membership.getTopology().nodes().get(nodeId);
+        Watch watch = node == null ? null : watches.get(node);
+        if (node != null && watch != null && watch.wasReached && ranks.getOrDefault(node, -1) == 0) {
+            evictIfRefused(node, MAX_EXIT_PING_COUNT);
+        }
+    }
+
+    /** If the eviction fails, a later check repeats it. */
+    private void evictIfRefused(NodeRecord node, int remainingPingCount) {
+        var _ = peers.callPeer(node, PeerMethod.PING, ByteString.EMPTY, options.responseTimeout())
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure instanceof RpcException e
+                                    && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
+                                if (membership.refreshTopology(Duration.ZERO).isUp(node)) {
+                                    evictNodes(
+                                            Map.of(node, Failure.CONNECTION_REFUSED),
+                                            (_, _) -> false,
+                                            membership.getNode());
+                                }
+                            } else if (failure != null && remainingPingCount > 1) {
+                                evictIfRefused(node, remainingPingCount - 1);
+                            }
+                        },
+                        executor);
     }
 
     /** Serves {@link PeerMethod#PROBE_NODE}. */
@@ -180,7 +223,7 @@ public final class FailureDetector {
         }
         if (topology.revision() != rankedRevision) {
             rankedRevision = topology.revision();
-            ranks = topology.rankWatchedNodes(self);
+            ranks = membership.rankWatchedNodes(topology);
             partitionGuard.recordTopology(topology);
         }
         List<DatabaseRecord> refusedDatabases =
@@ -283,7 +326,8 @@ public final class FailureDetector {
             if (topology.findHolder(database.lease())
                     .filter(pingedNodes::contains)
                     .map(this::getWatch)
-                    .filter(watch -> watch.readAtNanos - watch.reachedAtNanos >= 2 * timeoutNanos
+                    .filter(watch -> watch.readAtNanos - watch.reachedAtNanos
+                                    >= (watch.saturated ? SATURATION_TIMEOUT_FACTOR : 2) * timeoutNanos
                             && watch.readAtNanos - watch.witnessedAtNanos >= timeoutNanos
                             && watch.readAtNanos
                                             - watch.commitNanosByDatabaseId.getOrDefault(
@@ -335,7 +379,8 @@ public final class FailureDetector {
         if (pingedNodes.contains(node)
                 && silenceNanos >= timeoutNanos - options.heartbeatInterval().toNanos()) {
             if (watch.confirmedUnreachable
-                    && Math.min(silenceNanos, watch.readAtNanos - registeredAtNanos) >= timeoutNanos) {
+                    && Math.min(silenceNanos, watch.readAtNanos - registeredAtNanos)
+                            >= timeoutNanos * (watch.saturated ? SATURATION_TIMEOUT_FACTOR : 1)) {
                 return Optional.of(Failure.UNREACHABLE_FROM_PEERS);
             }
             askWitness(node, watch);
@@ -343,11 +388,19 @@ public final class FailureDetector {
         return Optional.empty();
     }
 
+    /** Reads only the heartbeats whose renewal no ping response has reported. */
     private void readHeartbeats(List<NodeRecord> nodes) {
-        List<NodeRecord> dueNodes = nodes.stream()
-                .filter(node -> ticker.read() - getWatch(node).readAtNanos
-                        >= options.heartbeatInterval().toNanos())
-                .toList();
+        List<NodeRecord> dueNodes = new ArrayList<>();
+        for (NodeRecord node : nodes) {
+            Watch watch = getWatch(node);
+            long reportedSequence = watch.reportedHeartbeatSequence;
+            if (reportedSequence > watch.heartbeatSequence) {
+                recordSequence(watch, reportedSequence);
+            } else if (ticker.read() - watch.readAtNanos
+                    >= options.heartbeatInterval().toNanos()) {
+                dueNodes.add(node);
+            }
+        }
         List<Optional<Heartbeat>> heartbeats = new ArrayList<>();
         // Virtual threads would wait behind the node's sessions.
         for (List<NodeRecord> batch : Lists.partition(dueNodes, MAX_CONCURRENT_READS)) {
@@ -369,8 +422,7 @@ public final class FailureDetector {
         }
     }
 
-    private void recordHeartbeat(Watch watch, Optional<Heartbeat> heartbeat) {
-        long sequence = heartbeat.map(Heartbeat::sequence).orElse(0L);
+    private void recordSequence(Watch watch, long sequence) {
         long nowNanos = ticker.read();
         long gapNanos = nowNanos - watch.readAtNanos;
         long maxGapNanos = options.failureTimeout().toNanos() / 2;
@@ -378,20 +430,28 @@ public final class FailureDetector {
         // answers
         // slowly again and again is not down.
         boolean interrupted = gapNanos > maxGapNanos && (watch.readFailed || !watch.wasReset);
-        boolean renewed = sequence != watch.heartbeatSequence;
+        boolean renewed = sequence > watch.heartbeatSequence;
         if (interrupted) {
             watch.reachedAtNanos = nowNanos;
         }
         watch.unchangedNanos = interrupted || renewed ? 0 : watch.unchangedNanos + Math.min(gapNanos, maxGapNanos);
         watch.wasReset = gapNanos > maxGapNanos || (watch.wasReset && !renewed);
         watch.readFailed = false;
-        watch.heartbeatSequence = sequence;
+        watch.heartbeatSequence = Math.max(watch.heartbeatSequence, sequence);
         watch.readAtNanos = nowNanos;
+    }
+
+    private void recordHeartbeat(Watch watch, Optional<Heartbeat> heartbeat) {
+
+        recordSequence(watch, heartbeat.map(Heartbeat::sequence).orElse(0L));
+        watch.saturated = heartbeat
+                .filter(found -> ResponseDelay.isSaturated(found, options))
+                .isPresent();
         Map<String, Long> versions = heartbeat.map(Heartbeat::ownedVersions).orElse(Map.of());
         watch.commitNanosByDatabaseId.keySet().retainAll(versions.keySet());
         versions.forEach((databaseId, version) -> {
             if (!version.equals(watch.ownedVersions.get(databaseId))) {
-                watch.commitNanosByDatabaseId.put(databaseId, nowNanos);
+                watch.commitNanosByDatabaseId.put(databaseId, watch.readAtNanos);
             }
         });
         watch.ownedVersions = versions;
@@ -423,6 +483,9 @@ public final class FailureDetector {
                 watch.wasReached = true;
                 watch.confirmedUnreachable = false;
                 watch.unreadResponse.set(response);
+                if (response.getProcessToken() == node.processToken()) {
+                    watch.reportedHeartbeatSequence = response.getHeartbeatSequence();
+                }
             }
         });
     }

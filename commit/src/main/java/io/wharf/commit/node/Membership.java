@@ -12,11 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +32,23 @@ public final class Membership {
 
     private record SuccessorState(long incarnation, Optional<Heartbeat> heartbeat) {}
 
+    private record Ranking(
+            long revision, List<NodeRecord> upNodes, NodeRecord watcher, Map<NodeRecord, Integer> ranks) {}
+
     private final Catalog catalog;
     private final CommitEnvironment environment;
     private final NodeAddress address;
     private final SharedRefresh topologyRefresh;
     private final WriteProbe writeProbe;
+    private final ResponseDelay responseDelay;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, Long> refusalNanosByDatabaseId = new ConcurrentHashMap<>();
     private volatile Topology topology;
     private volatile NodeRecord node;
     private volatile long stableAtNanos;
-    private int evictionCount;
+    private volatile @Nullable Ranking ranking;
+    private volatile long heartbeatSequence;
+    private final AtomicInteger failureCount = new AtomicInteger();
     private @Nullable SuccessorState successorState;
     private int silentSuccessorReadCount;
 
@@ -48,14 +57,19 @@ public final class Membership {
         this.catalog = catalog;
         this.environment = environment;
         this.address = address;
-        this.writeProbe = new WriteProbe(environment.store(), environment.ticker());
+        this.responseDelay = new ResponseDelay(environment);
+        this.writeProbe = new WriteProbe(environment.store(), environment.ticker(), responseDelay::getDelayNanos);
         this.topologyRefresh = new SharedRefresh(
                 () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
         int processToken = ThreadLocalRandom.current().nextInt();
         this.topology = catalog.updateTopology(current -> current.registerNode(address, processToken));
         environment.getClusterFormat().raiseVersion(topology.formatVersion());
         this.node = Objects.requireNonNull(topology.nodes().get(address.nodeId()));
-        this.stableAtNanos = computeStableTime();
+        this.stableAtNanos =
+                node.recovered() ? computeStableTime(0) : environment.ticker().read();
+        if (!node.address().equals(address)) {
+            LOG.warn("zone {} is ignored until the node restarts after wharf cluster finalize-upgrade", address.zone());
+        }
     }
 
     /** Adds a listener that runs after each change of the topology or of the incarnation. It must not block. */
@@ -77,6 +91,42 @@ public final class Membership {
         return writeProbe;
     }
 
+    public ResponseDelay getResponseDelay() {
+        return responseDelay;
+    }
+
+    /** Returns the sequence number of this process's last durable heartbeat. */
+    public long getHeartbeatSequence() {
+        return heartbeatSequence;
+    }
+
+    public void writeHeartbeat(Heartbeat heartbeat) {
+        writeProbe.timeHeartbeat(() -> catalog.writeHeartbeat(address.nodeId(), heartbeat));
+        heartbeatSequence = heartbeat.sequence();
+    }
+
+    /** Returns {@link Topology#rankWatchedNodes} for this node. It is computed again only when the nodes have changed. */
+    public Map<NodeRecord, Integer> rankWatchedNodes(Topology current) {
+        NodeRecord self = node;
+        Ranking last = ranking;
+        if (last == null
+                || last.revision() != current.revision()
+                || !last.watcher().equals(self)) {
+            List<NodeRecord> upNodes = current.getUpNodes();
+            last = new Ranking(
+                    current.revision(),
+                    upNodes,
+                    self,
+                    last != null
+                                    && last.watcher().equals(self)
+                                    && last.upNodes().equals(upNodes)
+                            ? last.ranks()
+                            : current.rankWatchedNodes(self));
+            ranking = last;
+        }
+        return last.ranks();
+    }
+
     /** Returns whether the node is fast enough, and has been up long enough, to take back its group's databases. */
     public boolean isStable() {
         return topology.isUp(node)
@@ -85,8 +135,9 @@ public final class Membership {
     }
 
     /** Starts a refresh unless the cached topology is younger than {@code maxAge}. */
-    public void requestRefresh(Duration maxAge) {
-        topologyRefresh.requestRefresh(maxAge);
+    @CanIgnoreReturnValue
+    public CompletableFuture<?> requestRefresh(Duration maxAge) {
+        return topologyRefresh.requestRefresh(maxAge);
     }
 
     /** Returns a topology that was current less than {@code maxAge} before this call, or throws 57P03. */
@@ -145,8 +196,10 @@ public final class Membership {
             return current.registerNode(address, node.processToken());
         });
         node = Objects.requireNonNull(updated.nodes().get(address.nodeId()));
-        stableAtNanos = computeStableTime();
-        evictionCount++;
+        int earlierFailureCount = failureCount.getAndIncrement();
+        stableAtNanos = node.recovered()
+                ? computeStableTime(earlierFailureCount)
+                : environment.ticker().read();
         LOG.warn("node {} was evicted and has rejoined as incarnation {}", address.nodeId(), node.incarnation());
         installTopology(updated);
         listeners.forEach(Runnable::run);
@@ -173,11 +226,22 @@ public final class Membership {
                 : Optional.empty();
     }
 
-    /** The wait doubles with each eviction, so that a flapping node does not keep interrupting writes. */
-    private long computeStableTime() {
-        long periodNanos =
-                environment.options().stabilityPeriod().toNanos() << Math.min(evictionCount, MAX_BACKOFF_DOUBLINGS);
-        return environment.ticker().read() + (node.recovered() ? periodNanos : 0);
+    /** The wait doubles with each failure, so that a flapping node does not keep interrupting writes. */
+    private long computeStableTime(int earlierFailureCount) {
+        return environment.ticker().read()
+                + (environment.options().stabilityPeriod().toNanos()
+                        << Math.min(earlierFailureCount, MAX_BACKOFF_DOUBLINGS));
+    }
+
+    /** Returns whether a node of another group has taken a lease that belongs here, without an eviction. */
+    private boolean hasLostLease(Topology newTopology) {
+        return newTopology.isUp(node)
+                && topology.databases().values().stream()
+                        .filter(database -> database.lease().isHeldBy(node))
+                        .flatMap(database ->
+                                Stream.ofNullable(newTopology.databases().get(database.id())))
+                        .anyMatch(database -> database.preferredGroup().equals(address.groupName())
+                                && !database.lease().groupName().equals(address.groupName()));
     }
 
     private void installTopology(Topology newTopology) {
@@ -185,6 +249,9 @@ public final class Membership {
         synchronized (this) {
             if (newTopology.revision() <= topology.revision()) {
                 return;
+            }
+            if (hasLostLease(newTopology)) {
+                stableAtNanos = computeStableTime(failureCount.getAndIncrement());
             }
             topology = newTopology;
         }

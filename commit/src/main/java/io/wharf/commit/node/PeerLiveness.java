@@ -41,14 +41,14 @@ final class PeerLiveness {
     }
 
     /**
-     * Returns false if the peer is silent, after at most the ping timeout. Concurrent callers share one ping. A failure
+     * Completes with false if the peer is silent, after at most the ping timeout. Concurrent callers share one ping. A failure
      * other than a timeout is not silence: the caller's own request reports it at once.
      */
-    boolean awaitResponse() {
+    CompletableFuture<Boolean> checkResponse() {
         long startNanos = System.nanoTime();
         return startNanos - respondedAtNanos < RESPONSE_VALIDITY_NANOS
-                || joinPing().join()
-                || respondedAtNanos - startNanos > 0;
+                ? CompletableFuture.completedFuture(true)
+                : joinPing().thenApply(responded -> responded || respondedAtNanos - startNanos > 0);
     }
 
     private synchronized CompletableFuture<Boolean> joinPing() {

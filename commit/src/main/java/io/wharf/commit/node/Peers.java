@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /** A node's connections to other compute nodes: one for each peer and traffic class that it has used. */
 public final class Peers implements AutoCloseable {
@@ -31,6 +32,7 @@ public final class Peers implements AutoCloseable {
     private final Map<ClientKey, RpcClient> clients = new ConcurrentHashMap<>();
     private final Map<NodeAddress, PeerLiveness> livenesses = new ConcurrentHashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private volatile Consumer<String> controlDisconnectListener = _ -> {};
 
     public Peers(CommitEnvironment environment) {
         this.environment = environment;
@@ -38,6 +40,11 @@ public final class Peers implements AutoCloseable {
 
     public void addListener(Listener listener) {
         listeners.add(listener);
+    }
+
+    /** {@code listener} gets the id of each node whose connection for pings has closed. It must not block. */
+    void setControlDisconnectListener(Consumer<String> listener) {
+        controlDisconnectListener = listener;
     }
 
     /** Sends a request without blocking. The future fails with {@link RpcException}. */
@@ -57,7 +64,12 @@ public final class Peers implements AutoCloseable {
 
     /** Returns whether {@code node} has just responded, or responds to a ping within the response timeout. */
     public boolean awaitResponse(NodeRecord node) {
-        return getLiveness(node).awaitResponse();
+        return checkResponse(node).join();
+    }
+
+    /** Like {@link #awaitResponse}, without blocking. */
+    public CompletableFuture<Boolean> checkResponse(NodeRecord node) {
+        return getLiveness(node).checkResponse();
     }
 
     /** Tells {@code node} that the topology changed, so that it need not wait for its next poll. */
@@ -109,6 +121,8 @@ public final class Peers implements AutoCloseable {
                     public void handleDisconnect() {
                         if (key.trafficClass() == TrafficClass.SUBSCRIPTIONS) {
                             listeners.forEach(listener -> listener.handleDisconnect(nodeId));
+                        } else if (key.trafficClass() == TrafficClass.CONTROL) {
+                            controlDisconnectListener.accept(nodeId);
                         }
                     }
                 });

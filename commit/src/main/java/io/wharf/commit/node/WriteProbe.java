@@ -8,6 +8,7 @@ import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /**
  * Tells a slow node from slow storage. An owner whose commits are slow times a write of one fixed object, and reports
@@ -24,11 +25,15 @@ public final class WriteProbe {
 
     private static final Duration SLOW_MARGIN = Duration.ofMillis(100);
 
+    /** A probe waits for a core about this many times. */
+    private static final int THREAD_SWITCH_COUNT = 20;
+
     /** The time constant of the moving average of the commit throughput. */
     private static final double THROUGHPUT_WINDOW_NANOS = 0.5e9;
 
     private final ObjectStore store;
     private final Ticker ticker;
+    private final LongSupplier responseDelayNanos;
     private volatile boolean hasRefusedWrite;
     private volatile boolean storageFull;
     private volatile long minHeartbeatNanos = Duration.ofHours(1).toNanos();
@@ -38,22 +43,27 @@ public final class WriteProbe {
     private long lastProbeNanos;
     private double recentBytes;
     private long committedAtNanos;
+    private long renewedAtNanos;
 
-    WriteProbe(ObjectStore store, Ticker ticker) {
+    WriteProbe(ObjectStore store, Ticker ticker, LongSupplier responseDelayNanos) {
+        this.responseDelayNanos = responseDelayNanos;
         this.store = store;
         this.ticker = ticker;
         this.committedAtNanos = ticker.read();
+        this.renewedAtNanos = committedAtNanos;
     }
 
     /**
      * Returns the duration of the last or the running probe if it is slow, and otherwise 0. On an overloaded owner a probe
-     * waits behind the commits, so the result is at most the time in which this node commits as many bytes.
+     * waits behind the commits, so the result is at most the time in which this node commits as many bytes. Time that a lack of CPU explains does not count.
      */
     public synchronized long getSlowWriteNanos() {
         long nowNanos = ticker.read();
         long probeNanos = Math.max(lastProbeNanos, nowNanos - probeStartNanos.orElse(nowNanos));
         double commitNanos = THROUGHPUT_WINDOW_NANOS * CONTENT.size() / computeRecentBytes(nowNanos);
-        return isSlow(probeNanos) ? Math.min(probeNanos, (long) commitNanos) : 0;
+        return isSlow(probeNanos - THREAD_SWITCH_COUNT * responseDelayNanos.getAsLong())
+                ? Math.min(probeNanos, (long) commitNanos)
+                : 0;
     }
 
     public synchronized void recordCommittedBytes(int byteCount) {
@@ -64,6 +74,17 @@ public final class WriteProbe {
 
     public void timeHeartbeat(Runnable heartbeatWrite) {
         minHeartbeatNanos = Math.min(minHeartbeatNanos, measureNanos(heartbeatWrite));
+        recordRenewal();
+    }
+
+    private synchronized void recordRenewal() {
+        renewedAtNanos = ticker.read();
+    }
+
+    /** Returns the time since storage last acknowledged a heartbeat or a log entry of this node. */
+    public synchronized long getLastWriteAgeNanos() {
+        long nowNanos = ticker.read();
+        return Math.min(nowNanos - renewedAtNanos, nowNanos - committedAtNanos);
     }
 
     /** Probes while commits are slow, and then until a probe is fast, so that a slow node takes no lease back. */

@@ -37,7 +37,7 @@ final class CommitLoop {
     private static final long RESERVATION_POLL_NANOS = Duration.ofMillis(1).toNanos();
     private static final Duration PUT_RETRY_DELAY = Duration.ofMillis(20);
 
-    private static final long SLOW_PUT_NANOS = Duration.ofMillis(100).toNanos();
+    static final long SLOW_PUT_NANOS = Duration.ofMillis(100).toNanos();
 
     /** After storage has refused an entry, rows are refused for this long without a put, which would use up its reserve. */
     private static final Duration FULL_STORAGE_BACKOFF = Duration.ofSeconds(1);

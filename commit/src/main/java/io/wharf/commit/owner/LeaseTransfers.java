@@ -2,6 +2,7 @@ package io.wharf.commit.owner;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
@@ -11,6 +12,7 @@ import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
 import io.wharf.commit.replica.Replicas;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
@@ -39,12 +42,18 @@ public final class LeaseTransfers {
     private final LeaseBalancer balancer;
     private final LeaseOffers offers;
     private final CommitEnvironment environment;
+    private volatile boolean warm;
     private volatile boolean leaving;
 
     public LeaseTransfers(
-            Membership membership, Peers peers, Replicas replicas, Owners owners, CommitEnvironment environment) {
+            Catalog catalog,
+            Membership membership,
+            Peers peers,
+            Replicas replicas,
+            Owners owners,
+            CommitEnvironment environment) {
         this.nodeChooser = NodeChooser.createForGroup(membership.getNode().getGroupName());
-        this.balancer = new LeaseBalancer(environment, nodeChooser);
+        this.balancer = new LeaseBalancer(catalog, environment);
         this.offers = new LeaseOffers(membership, peers, replicas, owners, environment);
         this.environment = environment;
         this.membership = membership;
@@ -53,11 +62,16 @@ public final class LeaseTransfers {
         this.owners = owners;
     }
 
-    /** Takes the databases that belong to this node once it is stable, and renews leases whose commit loop failed. */
+    /** Lets the node take leases from running owners. */
+    public void markWarm() {
+        warm = true;
+    }
+
+    /** Takes the databases that belong to this node once it is warm and stable, and renews leases whose commit loop failed. */
     public void reclaimLeases() {
         Topology topology = membership.getTopology();
         NodeRecord self = membership.getNode();
-        boolean stable = membership.isStable();
+        boolean stable = warm && membership.isStable();
         // A node that is cut off from the holder, in either direction, would interrupt the writes of the nodes that are
         // not.
         Map<NodeRecord, Boolean> pingResults = new HashMap<>();
@@ -72,7 +86,7 @@ public final class LeaseTransfers {
                                 && hasReachableHolder.test(database)))
                 .toList());
         if (stable) {
-            takeLeases(balancer.chooseDatabases(membership.getTopology(), self).stream()
+            takeLeases(balancer.chooseDatabases(membership.getTopology(), self, owners::measureLoads).stream()
                     .filter(hasReachableHolder)
                     .toList());
         }
@@ -110,8 +124,14 @@ public final class LeaseTransfers {
                 .forEach(database -> replicas.runAdoption(database.id(), () -> takeLeases(List.of(database))));
     }
 
-    /** Takes the databases of {@code nodeId}, which is about to stop. */
+    /** Takes the databases of {@code nodeId}, which is about to stop. Throws 57P03 if this node is starting or stopping. */
     public void adoptLeasesOf(String nodeId) {
+        if (!warm || leaving) {
+            throw new WharfException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "node %s is starting or stopping"
+                            .formatted(membership.getNode().getNodeId()));
+        }
         takeLeases(membership.refreshTopology(Duration.ZERO).getLiveDatabases().stream()
                 .filter(database -> database.lease().nodeId().equals(nodeId))
                 .toList());
@@ -119,14 +139,22 @@ public final class LeaseTransfers {
 
     /** Reads the logs of the databases of {@code holder}, so that a takeover needs only the fences. */
     public void preloadDatabases(NodeRecord holder) {
-        membership.getTopology().getLiveDatabases().stream()
-                .filter(database -> database.lease().isHeldBy(holder))
+        membership
+                .getTopology()
+                .listHeldDatabases(holder)
                 .forEach(database -> replicas.openReplica(database.id()).confirmHead());
     }
 
     /** Stops taking leases, and waits a bounded time while its watchers, by rank, take those that they can load. Some may remain. */
     public void handOverLeases() {
         leaving = true;
+        // A node that has just started to replace this one must be among the watchers.
+        membership
+                .requestRefresh(Duration.ZERO)
+                .handle((_, _) -> true)
+                .completeOnTimeout(
+                        false, environment.options().heartbeatInterval().toNanos(), TimeUnit.NANOSECONDS)
+                .join();
         NodeRecord self = membership.getNode();
         long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
         for (NodeRecord watcher : membership.getTopology().getWatchers(self)) {
@@ -181,7 +209,8 @@ public final class LeaseTransfers {
         }
     }
 
-    private void takeBatch(List<DatabaseRecord> databases) {
+    /** Takes the leases of those of {@code databases} whose records are unchanged. */
+    void takeBatch(List<DatabaseRecord> databases) {
         NodeRecord self = membership.getNode();
         Set<DatabaseRecord> expectedRecords = Set.copyOf(databases);
         Topology topology = membership.updateTopology(current -> current.isUp(self)

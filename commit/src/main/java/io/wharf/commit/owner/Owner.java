@@ -21,8 +21,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +40,8 @@ final class Owner {
     private final Executor executor;
     private final Subscribers subscribers;
     private final CheckpointScheduler checkpoints;
-    private final CountDownLatch takeoverEnded = new CountDownLatch(1);
+    private final CommitLoad load;
+    private final CompletableFuture<Boolean> takeoverEnd = new CompletableFuture<>();
     private final Set<Runnable> tailPressureListeners = ConcurrentHashMap.newKeySet();
     private volatile @Nullable CommitLoop loop;
     private volatile boolean stopped;
@@ -64,12 +65,21 @@ final class Owner {
         this.stateShare = stateShare;
         this.environment = environment;
         this.executor = executor;
+        this.load = new CommitLoad(environment.ticker());
         this.subscribers = new Subscribers(replica.getDatabaseId(), false);
         this.checkpoints = new CheckpointScheduler(replica.getFollower().getLog(), environment, executor);
     }
 
     Lease getLease() {
         return lease;
+    }
+
+    long measureLoad() {
+        return load.measureLoad();
+    }
+
+    CompletableFuture<?> getTakeoverEnd() {
+        return takeoverEnd;
     }
 
     Subscribers getSubscribers() {
@@ -127,7 +137,7 @@ final class Owner {
             }
         } finally {
             blockedSinceNanos = OptionalLong.empty();
-            takeoverEnded.countDown();
+            takeoverEnd.complete(true);
         }
     }
 
@@ -138,11 +148,16 @@ final class Owner {
 
     /** Returns whether the owner accepts writes, after waiting at most {@code timeout} for its takeover. */
     boolean awaitTakeover(Duration timeout) {
-        return Uninterruptibles.awaitUninterruptibly(takeoverEnded, timeout) && findActiveLoop() != null;
+        return takeoverEnd
+                        .copy()
+                        .completeOnTimeout(false, Math.max(0, timeout.toNanos()), TimeUnit.NANOSECONDS)
+                        .join()
+                && findActiveLoop() != null;
     }
 
     /** Refuses the requests behind a stalled put, and starts a checkpoint if one is due. */
     void runPeriodicChecks() {
+        subscribers.removeClosedSubscribers();
         CommitLoop current = findActiveLoop();
         if (current != null && current.isStalled()) {
             current.refuseQueued(Responses.STORAGE_UNAVAILABLE);
@@ -250,6 +265,7 @@ final class Owner {
         recordTailBytes();
         subscribers.pushEntry(entry.content());
         checkpoints.recordEntry(entry);
+        load.recordEntry(entry.entry().getTransactionsCount(), entry.content().size());
         writeProbe.recordCommittedBytes(entry.content().size());
         if (replica.getHead().state().getTailBytes() > environment.options().maxTailBytes() / 2) {
             tailPressureListeners.forEach(Runnable::run);

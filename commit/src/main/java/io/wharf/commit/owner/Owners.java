@@ -136,17 +136,24 @@ public final class Owners {
         return pending.response();
     }
 
-    /** Serves {@link PeerMethod#SUBSCRIBE}. Every version after the response's is pushed. */
-    public OwnerResponse handleSubscription(RpcConnection connection, SubscriptionRequest request) {
+    /** Serves {@link PeerMethod#SUBSCRIBE}. It waits for a running takeover. Every version after the response's is pushed. */
+    public CompletableFuture<OwnerResponse> handleSubscription(RpcConnection connection, SubscriptionRequest request) {
         Owner owner = findOwner(request.getDatabaseId(), request.getEpoch());
-        CommitLoop loop = owner == null ? null : owner.findActiveLoop();
-        if (owner == null || loop == null) {
+        return owner == null
+                ? CompletableFuture.completedFuture(Responses.NOT_OWNER)
+                : owner.getTakeoverEnd().thenApply(_ -> updateSubscription(owner, connection, request));
+    }
+
+    private static OwnerResponse updateSubscription(
+            Owner owner, RpcConnection connection, SubscriptionRequest request) {
+        CommitLoop loop = owner.findActiveLoop();
+        if (loop == null) {
             return Responses.NOT_OWNER;
         }
         if (request.getCancel()) {
             owner.getSubscribers().removeSubscriber(connection);
         } else {
-            owner.getSubscribers().addSubscriber(connection);
+            owner.getSubscribers().addSubscriber(connection, request.getStandby());
         }
         return Responses.addVersion(Responses.OK, loop.getHead().getVersion());
     }
@@ -154,7 +161,7 @@ public final class Owners {
     public void acknowledgeAnnouncement(RpcConnection connection, Announcement announcement) {
         Owner owner = owners.get(announcement.getDatabaseId());
         if (owner != null) {
-            owner.getSubscribers().acknowledgeAnnouncement(connection, announcement.getAnnouncementId());
+            owner.getSubscribers().acknowledgeAnnouncement(connection, announcement);
         }
     }
 
@@ -196,6 +203,21 @@ public final class Owners {
 
     public boolean hasSlowOwner() {
         return owners.values().stream().map(Owner::findActiveLoop).anyMatch(loop -> loop != null && loop.isSlow());
+    }
+
+    /** Returns whether a put or a heartbeat is slow, and no other write of this node has completed meanwhile. */
+    public boolean areWritesBlocked() {
+        long delayNanos = membership.getWriteProbe().getLastWriteAgeNanos() - CommitLoop.SLOW_PUT_NANOS;
+        return delayNanos > 0
+                && (delayNanos > environment.options().heartbeatInterval().toNanos() || hasSlowOwner());
+    }
+
+    /** Returns the {@link CommitLoad} of each owned database that has one, by database id. */
+    public Map<String, Long> measureLoads() {
+        Map<String, Long> loads = new TreeMap<>();
+        owners.forEach((databaseId, owner) -> loads.put(databaseId, owner.measureLoad()));
+        loads.values().removeIf(load -> load == 0);
+        return loads;
     }
 
     public void runPeriodicChecks() {

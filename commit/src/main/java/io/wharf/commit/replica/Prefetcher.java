@@ -1,5 +1,6 @@
 package io.wharf.commit.replica;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.log.Messages;
 import io.wharf.commit.node.CommitEnvironment;
@@ -28,6 +29,7 @@ public final class Prefetcher {
     private final Replicas replicas;
     private final CommitEnvironment environment;
     private final Executor executor;
+    private final Executor standbyExecutor;
     private volatile PrefetchListener listener = (table, files) -> {};
     private volatile Consumer<DatabaseSnapshot> previewListener = _ -> {};
 
@@ -35,6 +37,7 @@ public final class Prefetcher {
         this.replicas = replicas;
         this.environment = environment;
         this.executor = executor;
+        this.standbyExecutor = MoreExecutors.newSequentialExecutor(executor);
     }
 
     public void setListener(PrefetchListener newListener) {
@@ -54,7 +57,7 @@ public final class Prefetcher {
     public List<FollowedTable> listFollowedTables() {
         List<FollowedTable> tables = new ArrayList<>();
         replicas.getReplicas().forEach((databaseId, replica) -> {
-            if (replica.isLoaded()) {
+            if (replica.isLoaded() && !replicas.isOnlyStandby(databaseId)) {
                 DatabaseSnapshot snapshot = replica.getHead().state();
                 for (RelationDefinition relation : snapshot.getCatalog().getRelations()) {
                     if (relation instanceof TableDefinition table) {
@@ -78,10 +81,20 @@ public final class Prefetcher {
             for (var newFiles : replica.getHead().state().listFilesToPrefetch(changes)) {
                 if (replica.hasWritten(newFiles.table().id())) {
                     environment.tableStorage().prefetchKeyIndexes(newFiles.files());
+                } else if (replica.getStandbyRole() == StandbyRole.OWNER_AND_WRITER
+                        && replica.getHead()
+                                        .state()
+                                        .getTailBytes(newFiles.table().id())
+                                > 0) {
+                    // The writer does not wait for a standby. After a failure, the first lookup reads the index.
+                    var _ = CompletableFuture.runAsync(
+                            () -> environment.tableStorage().prefetchKeyIndexes(newFiles.files()), standbyExecutor);
                 }
-                listener.prefetchFiles(newFiles.table(), newFiles.files());
+                if (!replicas.isOnlyStandby(databaseId)) {
+                    listener.prefetchFiles(newFiles.table(), newFiles.files());
+                }
             }
-            if (changes.getWritesCount() > 0) {
+            if (changes.getWritesCount() > 0 && !replicas.isOnlyStandby(databaseId)) {
                 previewListener.accept(
                         CommitPreview.applyFiles(replica.getHead().state(), changes));
             }

@@ -47,8 +47,11 @@ public record PushReceiver(
     private void receiveAnnouncement(String nodeId, Announcement announcement) {
         NodeRecord sender =
                 Objects.requireNonNull(membership.getTopology().nodes().get(nodeId));
-        ByteString acknowledgement =
-                announcement.toBuilder().clearChanges().build().toByteString();
+        ByteString acknowledgement = announcement.toBuilder()
+                .clearChanges()
+                .setStandby(replicas.isOnlyStandby(announcement.getDatabaseId()))
+                .build()
+                .toByteString();
         var _ = CompletableFuture.allOf(
                         relay.forwardAnnouncement(announcement),
                         prefetcher.prefetchFiles(announcement.getDatabaseId(), announcement.getChanges()))

@@ -50,7 +50,7 @@ public final class Relay {
         Replica replica = replicas.openReplica(databaseId);
         subscribersByDatabaseId.compute(databaseId, (_, existing) -> {
             Subscribers subscribers = existing == null ? new Subscribers(databaseId, true) : existing;
-            subscribers.addSubscriber(connection);
+            subscribers.addSubscriber(connection, request.getStandby());
             replica.setRelaying(true);
             return subscribers;
         });
@@ -71,8 +71,7 @@ public final class Relay {
 
     public void acknowledgeAnnouncement(RpcConnection connection, Announcement announcement) {
         findSubscribers(announcement.getDatabaseId())
-                .ifPresent(subscribers ->
-                        subscribers.acknowledgeAnnouncement(connection, announcement.getAnnouncementId()));
+                .ifPresent(subscribers -> subscribers.acknowledgeAnnouncement(connection, announcement));
     }
 
     /** Ends the relaying of databases without subscribers, and keeps the replicas of the others from becoming idle. */

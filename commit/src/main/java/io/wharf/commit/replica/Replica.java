@@ -65,6 +65,7 @@ public final class Replica {
     private final Set<Long> writtenTableIds = ConcurrentHashMap.newKeySet();
     private volatile boolean loaded;
     private volatile boolean relaying;
+    private volatile StandbyRole standbyRole = StandbyRole.NONE;
     /** Asks the relay for a confirmed version, and blocks briefly. Null without a subscription at a relay. */
     private volatile @Nullable Supplier<OptionalLong> relayHeadSource;
 
@@ -205,7 +206,21 @@ public final class Replica {
         relaying = hasSubscribers;
     }
 
-    boolean isLoaded() {
+    public StandbyRole getStandbyRole() {
+        return standbyRole;
+    }
+
+    /** A replica with a role is kept while it is idle. */
+    public void setStandbyRole(StandbyRole role) {
+        standbyRole = role;
+    }
+
+    /** Makes the replica look unused for {@code duration}. */
+    void backdateUse(Duration duration) {
+        usedAtNanos = ticker.read() - duration.toNanos();
+    }
+
+    public boolean isLoaded() {
         return loaded;
     }
 
@@ -305,7 +320,9 @@ public final class Replica {
             pinPublisher.run();
             follower.readToEnd();
             // The time of a long load must not count as idle.
-            recordUse();
+            if (standbyRole == StandbyRole.NONE) {
+                recordUse();
+            }
             loaded = true;
             return;
         }

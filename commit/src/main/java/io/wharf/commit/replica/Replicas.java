@@ -88,6 +88,41 @@ public final class Replicas {
         });
     }
 
+    /** Like {@link #openReplica}, but it does not count as a use. */
+    public Replica openStandbyReplica(String databaseId, StandbyRole role) {
+        return replicas.compute(databaseId, (id, existing) -> {
+            Replica replica = existing == null ? createReplica(id) : existing;
+            if (existing == null) {
+                replica.backdateUse(IDLE_TIMEOUT);
+            }
+            replica.setStandbyRole(role);
+            return replica;
+        });
+    }
+
+    /** Loads {@code databaseIds} while half of the heap for database states is free. */
+    public void preloadDatabases(Set<String> databaseIds) {
+        for (String databaseId : databaseIds) {
+            if (account.getUsedBytes() < account.getLimitBytes() / 2) {
+                openReplica(databaseId).confirmHead();
+            }
+        }
+    }
+
+    /** Ends the standby role of {@code released}, and frees its memory unless statements use it. */
+    public void releaseStandbyReplica(Replica released) {
+        released.setStandbyRole(StandbyRole.NONE);
+        replicas.computeIfPresent(
+                released.getDatabaseId(), (_, replica) -> isUnused(replica, IDLE_TIMEOUT_OVER_BUDGET) ? null : replica);
+        updateMemoryAccount();
+    }
+
+    /** Returns whether this node follows the database only as its standby. */
+    boolean isOnlyStandby(String databaseId) {
+        Replica replica = replicas.get(databaseId);
+        return replica != null && replica.getStandbyRole() != StandbyRole.NONE && !replica.wasUsedWithin(IDLE_TIMEOUT);
+    }
+
     private Replica createReplica(String databaseId) {
         return new Replica(databaseId, environment, executor, this::publishPins, createStateLimit(databaseId));
     }
@@ -214,7 +249,9 @@ public final class Replicas {
         record Candidate(Replica replica, Duration idleDuration, long heapBytes) {}
         long budgetBytes = environment.options().maxTailBytes();
         List<Replica> followed = replicas.values().stream()
-                .filter(replica -> replica.isLoaded() && !isOwned(replica.getDatabaseId()))
+                .filter(replica -> replica.isLoaded()
+                        && !isOwned(replica.getDatabaseId())
+                        && !isOnlyStandby(replica.getDatabaseId()))
                 .toList();
         // The decoded size costs nothing to compute, whereas the heap size needs a visit of each encoded batch.
         if (followed.stream()
@@ -260,7 +297,9 @@ public final class Replicas {
         boolean isOversized = replica.getFollower().isOverLimit()
                 && replica.getHead().state().getResidentBytes()
                         > environment.options().maxResidentBytes();
-        return !isOwned(replica.getDatabaseId()) && replica.isIdle(isOversized ? USE_RECORDING_INTERVAL : idleTimeout);
+        return !isOwned(replica.getDatabaseId())
+                && replica.getStandbyRole() == StandbyRole.NONE
+                && replica.isIdle(isOversized ? USE_RECORDING_INTERVAL : idleTimeout);
     }
 
     private void writePins() {

@@ -36,8 +36,8 @@ public final class Subscribers {
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final Map<Long, PendingAnnouncement> announcements = new ConcurrentHashMap<>();
 
-    /** Subscribers that missed a timeout and have acknowledged nothing since. Announcements do not wait for them. */
-    private final Set<RpcConnection> unresponsiveConnections = ConcurrentHashMap.newKeySet();
+    /** Standbys, and subscribers that missed a timeout and have acknowledged nothing since. Announcements do not wait for them. */
+    private final Set<RpcConnection> unawaitedConnections = ConcurrentHashMap.newKeySet();
 
     /** {@code relayed} marks the pushes as a relay's, which no node forwards again. */
     public Subscribers(String databaseId, boolean relayed) {
@@ -47,17 +47,25 @@ public final class Subscribers {
 
     /** Returns the number of subscribers whose connection is open. */
     public int countSubscribers() {
-        connections.stream().filter(connection -> !connection.isOpen()).forEach(this::removeSubscriber);
+        removeClosedSubscribers();
         return connections.size();
     }
 
-    public void addSubscriber(RpcConnection connection) {
+    /** Ends the waits of announcements for nodes that have stopped. */
+    public void removeClosedSubscribers() {
+        connections.stream().filter(connection -> !connection.isOpen()).forEach(this::removeSubscriber);
+    }
+
+    public void addSubscriber(RpcConnection connection, boolean isStandby) {
+        if (isStandby) {
+            unawaitedConnections.add(connection);
+        }
         connections.add(connection);
     }
 
     public void removeSubscriber(RpcConnection connection) {
         connections.remove(connection);
-        unresponsiveConnections.remove(connection);
+        unawaitedConnections.remove(connection);
         announcements.values().forEach(announcement -> announcement.removeConnection(connection));
     }
 
@@ -77,7 +85,7 @@ public final class Subscribers {
     public CompletableFuture<@Nullable Void> announceFiles(ByteString changes, Duration timeout) {
         PendingAnnouncement pending = new PendingAnnouncement(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
         pending.remainingConnections().addAll(connections);
-        pending.remainingConnections().removeAll(unresponsiveConnections);
+        pending.remainingConnections().removeAll(unawaitedConnections);
         pending.completeIfAcknowledged();
         long announcementId = ThreadLocalRandom.current().nextLong();
         announcements.put(announcementId, pending);
@@ -93,13 +101,17 @@ public final class Subscribers {
                 .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRun(() -> {
                     announcements.remove(announcementId);
-                    unresponsiveConnections.addAll(pending.remainingConnections());
+                    unawaitedConnections.addAll(pending.remainingConnections());
                 });
     }
 
-    public void acknowledgeAnnouncement(RpcConnection connection, long announcementId) {
-        unresponsiveConnections.remove(connection);
-        PendingAnnouncement pending = announcements.get(announcementId);
+    public void acknowledgeAnnouncement(RpcConnection connection, Announcement acknowledgement) {
+        if (acknowledgement.getStandby()) {
+            unawaitedConnections.add(connection);
+        } else {
+            unawaitedConnections.remove(connection);
+        }
+        PendingAnnouncement pending = announcements.get(acknowledgement.getAnnouncementId());
         if (pending != null) {
             pending.removeConnection(connection);
         }

@@ -143,6 +143,7 @@ public final class Subscriptions {
                 .setDatabaseId(databaseId)
                 .setEpoch(route.epoch())
                 .setCancel(cancel)
+                .setStandby(replicas.isOnlyStandby(databaseId))
                 .build();
         return callSource(
                 route,

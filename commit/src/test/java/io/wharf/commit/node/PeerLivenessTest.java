@@ -38,7 +38,7 @@ class PeerLivenessTest {
         CompletableFuture<Boolean> first = startWaiting();
         failPing(RpcException.Reason.TIMEOUT);
         assertThat(first.join()).isFalse();
-        assertThat(liveness.awaitResponse()).isFalse();
+        assertThat(liveness.checkResponse().join()).isFalse();
 
         liveness.recordResponse();
         Thread.sleep(PAUSE_DURATION);
@@ -77,7 +77,8 @@ class PeerLivenessTest {
 
     private CompletableFuture<Boolean> startWaiting() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        Thread caller = Thread.startVirtualThread(() -> result.complete(liveness.awaitResponse()));
+        Thread caller = Thread.startVirtualThread(
+                () -> result.complete(liveness.checkResponse().join()));
         await().atMost(Duration.ofSeconds(30)).until(() -> caller.getState() == Thread.State.WAITING);
         return result;
     }

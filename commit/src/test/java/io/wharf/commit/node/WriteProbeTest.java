@@ -16,14 +16,28 @@ class WriteProbeTest {
 
     private long nowNanos;
     private long nanosPerRead;
+    private long responseDelayNanos;
 
-    private final WriteProbe probe = new WriteProbe(new InMemoryObjectStore(), new Ticker() {
-        @Override
-        public long read() {
-            nowNanos += nanosPerRead;
-            return nowNanos;
-        }
-    });
+    private final WriteProbe probe = new WriteProbe(
+            new InMemoryObjectStore(),
+            new Ticker() {
+                @Override
+                public long read() {
+                    nowNanos += nanosPerRead;
+                    return nowNanos;
+                }
+            },
+            () -> responseDelayNanos);
+
+    @Test
+    void discountsASlowProbeOfANodeThatLacksCpu() {
+        probe.timeHeartbeat(() -> {});
+        nanosPerRead = PROBE_DURATION.toNanos();
+        probe.probeIfSlow(true);
+        assertThat(probe.getSlowWriteNanos()).isPositive();
+        responseDelayNanos = Duration.ofMillis(30).toNanos();
+        assertThat(probe.getSlowWriteNanos()).isZero();
+    }
 
     @Test
     void discountsASlowProbeOnlyWhileCommitThroughputIsHigh() {
@@ -53,12 +67,15 @@ class WriteProbeTest {
             nowNanos += PROBE_DURATION.toNanos();
             return "etag";
         });
-        WriteProbe fillingProbe = new WriteProbe(store, new Ticker() {
-            @Override
-            public long read() {
-                return nowNanos;
-            }
-        });
+        WriteProbe fillingProbe = new WriteProbe(
+                store,
+                new Ticker() {
+                    @Override
+                    public long read() {
+                        return nowNanos;
+                    }
+                },
+                () -> 0);
         fillingProbe.timeHeartbeat(() -> {});
         fillingProbe.probeIfSlow(true);
         assertThat(fillingProbe.getSlowWriteNanos()).isPositive();

@@ -1,5 +1,6 @@
 package io.wharf.common.rpc;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.netty.bootstrap.Bootstrap;
@@ -27,6 +28,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -131,6 +133,13 @@ public final class RpcTransport implements AutoCloseable {
 
     public long getSentBytes() {
         return sentBytes.sum();
+    }
+
+    /** Returns a future that completes once each event loop thread has run a task that was submitted now. */
+    public CompletableFuture<?> probeThreads() {
+        return CompletableFuture.allOf(Streams.stream(eventLoops)
+                .map(eventLoop -> CompletableFuture.allOf().thenRunAsync(() -> {}, eventLoop))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     boolean writesDirectly() {

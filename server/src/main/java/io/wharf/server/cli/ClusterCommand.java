@@ -77,6 +77,20 @@ final class ClusterCommand {
         getOutput().println("Node " + nodeId + " is running.");
     }
 
+    @Command(
+            name = "restart",
+            description =
+                    "Restarts the given nodes, or all, one at a time and with this release, while the cluster keeps serving.")
+    void restartNodes(
+            @Mixin ClusterOption cluster,
+            @Parameters(paramLabel = "NODE_ID", arity = "0..*") @Nullable List<String> nodeIds)
+            throws IOException {
+        cluster.getCluster()
+                .restartNodes(
+                        Objects.requireNonNullElse(nodeIds, List.of()),
+                        node -> getOutput().println("Node " + node.id() + " has restarted."));
+    }
+
     @Command(name = "stop", description = "Stops all nodes. The data stays.")
     void stopCluster(@Mixin ClusterOption cluster) throws IOException {
         cluster.getCluster().stopCluster();

@@ -7,6 +7,7 @@ import io.wharf.server.node.ComputeNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Option;
 final class ComputeCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions options = new NodeOptions();
+
+    @Mixin
+    private ZoneOption zone = new ZoneOption();
 
     @Option(
             names = "--id",
@@ -51,21 +55,38 @@ final class ComputeCommand implements Callable<Integer> {
                     "In a new cluster, create the database wharf and the role admin with the password in FILE, which is generated if missing.")
     private @Nullable Path adminPasswordFile;
 
+    @Option(
+            names = "--await-sql-port",
+            description =
+                    "Start and warm up while another node has --sql-port, and take the port when that node stops.")
+    private boolean awaitsSqlPort;
+
+    @Option(
+            names = "--drain-seconds",
+            paramLabel = "N",
+            description =
+                    "How long open transactions may continue after SIGTERM, if another node of the group is up. Default: ${DEFAULT-VALUE}.")
+    private int drainSeconds = ComputeNode.DEFAULT_DRAIN_SECONDS;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         String host = advertisedHost == null ? options.listenHost : advertisedHost;
         if (InetAddress.getByName(host).isAnyLocalAddress()) {
             throw new UsageException("--advertise must be an address that other nodes can connect to, but was " + host);
         }
+        if (drainSeconds < 0) {
+            throw new UsageException("--drain-seconds must not be negative, but was " + drainSeconds);
+        }
         NodeAddress address = new NodeAddress(
                 UsageException.checkName("--id", nodeId),
                 UsageException.checkName("--group", groupName),
                 host,
                 rpcPort,
-                sqlPort);
+                sqlPort,
+                zone.getCheckedName());
         Configuration configuration = options.readConfiguration();
         new ComputeNode(options.createRuntime(), configuration, address, options.listenHost, options.directory)
-                .startNode(adminPasswordFile);
+                .startNode(adminPasswordFile, awaitsSqlPort, Duration.ofSeconds(drainSeconds));
         // Any earlier, it would compete with the start for the host's new memory.
         HeapPreallocator.startPreallocation();
         Thread.currentThread().join();

@@ -1,8 +1,11 @@
 package io.wharf.server.cli;
 
+import io.wharf.catalog.ClusterIdentity;
+import io.wharf.catalog.ClusterStatus;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
 import io.wharf.server.node.StoreConnection;
+import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.ArgGroup;
@@ -21,6 +24,15 @@ final class ShardsCommand {
     void printStatus(@ArgGroup(multiplicity = "1") ClusterTarget target) throws IOException {
         try (StoreConnection connection = new StoreConnection(target.readConfiguration())) {
             System.out.print(connection.getStorageNodes().formatStatus());
+            try {
+                if (ClusterIdentity.findIdentity(connection.getStore()).isPresent()) {
+                    ClusterStatus.listZoneRisks(
+                                    connection.openCatalog().readTopology().getUpNodes())
+                            .forEach(System.out::println);
+                }
+            } catch (StoreUnavailableException exception) {
+                System.out.println("The zones of the compute nodes are unknown: " + exception.getMessage());
+            }
         }
     }
 

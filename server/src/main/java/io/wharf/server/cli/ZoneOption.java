@@ -3,13 +3,13 @@ package io.wharf.server.cli;
 import io.wharf.server.UsageException;
 import picocli.CommandLine.Option;
 
-/** The {@code --zone} of storage nodes and witnesses. */
+/** The {@code --zone} of a node. */
 final class ZoneOption {
     @Option(
             names = "--zone",
             paramLabel = "NAME",
             description =
-                    "This node's failure domain, such as us-east-1a. The replicas of a shard spread over zones. Default: the last one given.")
+                    "This node's failure domain, such as us-east-1a. Replicas and standbys spread over zones. A storage node or witness keeps the last one given.")
     private String name = "";
 
     /** Returns an empty string if the option is absent. */

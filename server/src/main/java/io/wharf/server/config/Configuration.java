@@ -167,9 +167,17 @@ public record Configuration(
     }
 
     /** How {@code cluster start} divides one machine. */
-    public record Local(int memoryPercent, boolean pinCores, Group groupDefaults, Map<String, Group> groups) {
+    public record Local(
+            int memoryPercent,
+            boolean pinCores,
+            @Nullable Integer zones,
+            Group groupDefaults,
+            Map<String, Group> groups) {
         public Local {
             checkRange("memory_percent", memoryPercent, 1, 100);
+            if (zones != null) {
+                checkRange("zones", zones, 2, 100);
+            }
             groups.keySet().forEach(name -> UsageException.checkName("a group name", name));
             checkRange(
                     "groups.storage.nodes",

@@ -53,8 +53,7 @@ public record ClusterDirectory(Path path) {
                 configuration.withStorage(
                         secretFile.getFileName(),
                         storageNodes,
-                        layout.nodes().stream()
-                                .filter(LocalNode::isWitness)
+                        layout.listWitnesses().stream()
                                 .map(LocalNode::formatRpcAddress)
                                 .toList()),
                 getConfigurationFile());

@@ -85,14 +85,47 @@ public record ClusterLayout(int formatVersion, String user, String password, int
         return layout;
     }
 
-    boolean lacksWitness() {
-        return nodes.stream().anyMatch(LocalNode::isStorage) && nodes.stream().noneMatch(LocalNode::isWitness);
+    /** A cluster with zones needs witnesses in two of them. */
+    boolean lacksWitness(Configuration.Local settings) {
+        return nodes.stream().anyMatch(LocalNode::isStorage)
+                && listWitnesses().size() < (settings.zones() == null ? 1 : 2);
     }
 
-    /** The id has no index, so it differs from those of a compute group with the same name. */
+    List<LocalNode> listWitnesses() {
+        return nodes.stream().filter(LocalNode::isWitness).toList();
+    }
+
+    /** Returns the index of {@code node} in its group, or among the witnesses. */
+    int getIndex(LocalNode node) {
+        return node.isWitness() ? listWitnesses().indexOf(node) : node.parseIndex();
+    }
+
+    /** Spreads the nodes of each group, and the first nodes of all groups, over {@code zoneCount} zones. */
+    String getZone(LocalNode node, int zoneCount) {
+        int groupIndex =
+                nodes.stream().map(LocalNode::group).distinct().toList().indexOf(node.group());
+        return "zone-" + ((node.isCompute() ? groupIndex : 0) + getIndex(node)) % zoneCount;
+    }
+
+    /** Returns the temporary node that serves the SQL port of {@code node} while that restarts. It is not part of the layout. */
+    LocalNode getSubstitute(LocalNode node) {
+        return new LocalNode(
+                node.id() + LocalNode.SUBSTITUTE_SUFFIX,
+                node.role(),
+                node.group(),
+                node.host(),
+                node.sqlPort(),
+                getLastPort() + 1,
+                getLastPort() + 2);
+    }
+
+    /** The id has no hyphen, so it differs from those of a compute group with the same name. */
     ClusterLayout addWitness() {
         LocalNode witness = new LocalNode(
-                LocalNode.WITNESS_ROLE,
+                LocalNode.WITNESS_ROLE
+                        + (listWitnesses().isEmpty()
+                                ? ""
+                                : Integer.toString(listWitnesses().size() + 1)),
                 LocalNode.WITNESS_ROLE,
                 LocalNode.WITNESS_ROLE,
                 LocalNode.LOOPBACK_HOST,

@@ -19,24 +19,26 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and stops a cluster whose nodes are processes on this machine. */
 public final class LocalCluster {
     public static final int DEFAULT_BASE_PORT = 5440;
 
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration OWNERSHIP_TIMEOUT = Duration.ofMinutes(2);
 
     private final ClusterDirectory directory;
+    private final NodeProcesses processes;
 
     public LocalCluster(ClusterDirectory directory) {
         this.directory = directory;
+        this.processes = new NodeProcesses(directory);
     }
 
     /**
@@ -50,9 +52,12 @@ public final class LocalCluster {
             if (!directory.hasCluster()
                     || basePort != null
                     || configurationFile != null
-                    || directory.readLayout().lacksWitness()) {
+                    || directory
+                            .readLayout()
+                            .lacksWitness(directory.readConfiguration().local())) {
                 configureCluster(basePort, configurationFile);
             }
+            processes.removeSubstitutes(directory.readLayout().nodes());
             new NodeLauncher(directory).startNodes(directory.readLayout().nodes(), Set.of(NodeState.UP));
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
                 if (!Polling.waitUntil(() -> areDatabasesWritable(connection), OWNERSHIP_TIMEOUT)) {
@@ -122,7 +127,7 @@ public final class LocalCluster {
 
     private void deleteIncompleteRestore() throws IOException {
         List<LocalNode> nodes = directory.readLayout().nodes();
-        stopNodes(nodes);
+        processes.stopNodes(nodes);
         for (LocalNode node : nodes) {
             Directories.deleteDirectory(directory.getNodeDirectory(node).path());
         }
@@ -132,10 +137,30 @@ public final class LocalCluster {
     /** A storage node counts as started while it recovers, since it may be waiting for another stopped node. */
     public void startNode(String nodeId) throws IOException {
         try (var _ = lockExistingCluster()) {
+            processes.removeSubstitutes(List.of(directory.readLayout().getNode(nodeId)));
             new NodeLauncher(directory)
                     .startNodes(
                             List.of(directory.readLayout().getNode(nodeId)),
                             Set.of(NodeState.UP, NodeState.RECOVERING));
+        }
+    }
+
+    /** Restarts the nodes {@code nodeIds}, or all if it is empty, and passes each to {@code listener} once it serves again. */
+    public void restartNodes(List<String> nodeIds, Consumer<LocalNode> listener) throws IOException {
+        try (var _ = lockExistingCluster()) {
+            ClusterLayout layout = directory.readLayout();
+            List<LocalNode> nodes = nodeIds.isEmpty()
+                    ? layout.nodes().stream()
+                            .sorted(Comparator.comparing(LocalNode::isCompute))
+                            .toList()
+                    : nodeIds.stream().map(layout::getNode).toList();
+            if (processes.findProcesses(layout.nodes()).isEmpty()) {
+                throw new UsageException("the cluster is not running; start it with: wharf cluster start");
+            }
+            for (LocalNode node : nodes) {
+                new RollingRestart(directory, processes).restartNode(node);
+                listener.accept(node);
+            }
         }
     }
 
@@ -200,7 +225,8 @@ public final class LocalCluster {
                 connection
                         .getStorageNodes()
                         .removeNode(
-                                node.parseIndex(), findProcesses(List.of(node)).isEmpty());
+                                node.parseIndex(),
+                                processes.findProcesses(List.of(node)).isEmpty());
             }
         }
         try (var _ = lockExistingCluster()) {
@@ -209,9 +235,12 @@ public final class LocalCluster {
                     && layout.nodes().stream().filter(LocalNode::isCompute).count() == 1) {
                 throw new UsageException("node " + nodeId + " cannot be removed: it is the last compute node");
             }
-            boolean hasExited = findProcesses(List.of(node)).isEmpty();
-            stopNodes(List.of(node));
-            if (node.isCompute() && hasExited && !findProcesses(layout.nodes()).isEmpty()) {
+            boolean hasExited = processes.findProcesses(List.of(node)).isEmpty();
+            processes.removeSubstitutes(List.of(node));
+            processes.drainNode(node);
+            if (node.isCompute()
+                    && hasExited
+                    && !processes.findProcesses(layout.nodes()).isEmpty()) {
                 recordShutdown(nodeId);
             }
             directory.writeCluster(layout.removeNode(node), directory.readConfiguration());
@@ -231,8 +260,9 @@ public final class LocalCluster {
         directory.checkCluster();
         try (var _ = directory.lockCluster()) {
             List<LocalNode> nodes = directory.readLayout().nodes();
-            stopNodes(nodes.stream().filter(LocalNode::isCompute).toList());
-            stopNodes(nodes.stream().filter(node -> !node.isCompute()).toList());
+            processes.removeSubstitutes(nodes);
+            processes.stopNodes(nodes.stream().filter(LocalNode::isCompute).toList());
+            processes.stopNodes(nodes.stream().filter(node -> !node.isCompute()).toList());
         }
     }
 
@@ -253,7 +283,7 @@ public final class LocalCluster {
                 : ClusterLayout.createEmpty(
                         PrivateFiles.readOrCreateSecret(directory.getPasswordFile()), DEFAULT_BASE_PORT);
         if (basePort != null && basePort != layout.basePort()) {
-            if (!findProcesses(layout.nodes()).isEmpty()) {
+            if (!processes.findProcesses(layout.nodes()).isEmpty()) {
                 throw new UsageException("the cluster is running with --base-port " + layout.basePort()
                         + "; stop it before changing that");
             }
@@ -280,27 +310,10 @@ public final class LocalCluster {
         }
         layout = layout.growGroups(nodeCounts);
         // Running nodes would not learn the witness's address.
-        if (layout.lacksWitness() && findProcesses(layout.nodes()).isEmpty()) {
+        while (layout.lacksWitness(configuration.local())
+                && processes.findProcesses(layout.nodes()).isEmpty()) {
             layout = layout.addWitness();
         }
         directory.writeCluster(layout, configuration);
-    }
-
-    private void stopNodes(List<LocalNode> nodes) throws IOException {
-        findProcesses(nodes).forEach(ProcessHandle::destroy);
-        if (!Polling.waitUntil(() -> findProcesses(nodes).isEmpty(), STOP_TIMEOUT)) {
-            findProcesses(nodes).forEach(ProcessHandle::destroyForcibly);
-            if (!Polling.waitUntil(() -> findProcesses(nodes).isEmpty(), STOP_TIMEOUT)) {
-                throw new UsageException("the processes " + findProcesses(nodes) + " did not exit");
-            }
-        }
-    }
-
-    private List<ProcessHandle> findProcesses(List<LocalNode> nodes) throws IOException {
-        List<ProcessHandle> processes = new ArrayList<>();
-        for (LocalNode node : nodes) {
-            directory.getNodeDirectory(node).findProcess().ifPresent(processes::add);
-        }
-        return processes;
     }
 }

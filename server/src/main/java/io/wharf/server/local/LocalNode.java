@@ -16,6 +16,7 @@ public record LocalNode(
     static final String STORAGE_ROLE = "storage";
     static final String WITNESS_ROLE = "witness";
     static final String COMPUTE_ROLE = "compute";
+    static final String SUBSTITUTE_SUFFIX = "_substitute";
     static final String LOOPBACK_HOST = "127.0.0.1";
 
     @JsonIgnore
@@ -33,9 +34,9 @@ public record LocalNode(
         return role.equals(COMPUTE_ROLE);
     }
 
-    /** Returns the number with which the id ends. */
+    /** Returns the number after the last hyphen of the id. */
     int parseIndex() {
-        return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1));
+        return Integer.parseInt(id.substring(id.lastIndexOf('-') + 1).replace(SUBSTITUTE_SUFFIX, ""));
     }
 
     String formatRpcAddress() {

@@ -54,20 +54,21 @@ final class NodeLauncher {
     /**
      * Starts those of {@code nodes} that are not running, and waits until each has one of {@code readyStates}. A storage node
      * may take long to verify its disk, or be too full to catch up, so it need not be up if the compute nodes serve. If only one storage
-     * node or witness exits, its error is thrown once the others are ready, and they keep running.
+     * node or witness exits, its error is thrown once the others are ready, and they keep running. With {@link NodeState#WAITING} among {@code readyStates}, the nodes wait for their SQL ports.
      */
     void startNodes(List<LocalNode> nodes, Set<NodeState> readyStates) throws IOException {
+        boolean awaitsSqlPort = readyStates.contains(NodeState.WAITING);
         List<LocalNode> stoppedNodes = new ArrayList<>();
         for (LocalNode node : nodes) {
             if (directory.getNodeDirectory(node).findProcess().isEmpty()) {
-                checkPortsFree(node);
+                checkPortsFree(node, awaitsSqlPort ? List.of(node.rpcPort(), node.httpPort()) : node.listPorts());
                 stoppedNodes.add(node);
             }
         }
         Map<LocalNode, Process> processes = new LinkedHashMap<>();
         try {
             for (LocalNode node : stoppedNodes) {
-                processes.put(node, spawnNode(node));
+                processes.put(node, spawnNode(node, awaitsSqlPort));
             }
             long recoveryDeadlineNanos = System.nanoTime() + STORAGE_RECOVERY_TIMEOUT.toNanos();
             for (LocalNode node : nodes) {
@@ -116,7 +117,7 @@ final class NodeLauncher {
                                 && MonitoringServer.probeState(other.host(), other.httpPort()) == NodeState.UP);
     }
 
-    private Process spawnNode(LocalNode node) throws IOException {
+    private Process spawnNode(LocalNode node, boolean awaitsSqlPort) throws IOException {
         // Native libraries are unpacked here, and a killed process leaves them behind.
         Path temporaryDirectory = directory.getNodeDirectory(node).path().resolve("tmp");
         try {
@@ -139,6 +140,9 @@ final class NodeLauncher {
         }
         command.addAll(listJavaArguments(node, temporaryDirectory));
         command.addAll(listNodeArguments(node));
+        if (awaitsSqlPort) {
+            command.add("--await-sql-port");
+        }
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
@@ -188,8 +192,12 @@ final class NodeLauncher {
                 "--config=" + directory.getConfigurationFile(),
                 directory.getNodeDirectory(node).formatOption(),
                 "--http-port=" + node.httpPort()));
+        Integer zoneCount = configuration.local().zones();
+        if (zoneCount != null) {
+            arguments.add("--zone=" + layout.getZone(node, zoneCount));
+        }
         if (!node.isCompute()) {
-            arguments.add("--index=" + (node.isWitness() ? 0 : node.parseIndex()));
+            arguments.add("--index=" + layout.getIndex(node));
             return arguments;
         }
         arguments.addAll(List.of(
@@ -204,7 +212,11 @@ final class NodeLauncher {
     }
 
     static void checkPortsFree(LocalNode node) {
-        for (int port : node.listPorts()) {
+        checkPortsFree(node, node.listPorts());
+    }
+
+    private static void checkPortsFree(LocalNode node, List<Integer> ports) {
+        for (int port : ports) {
             try (ServerSocket socket = new ServerSocket()) {
                 socket.setReuseAddress(true);
                 socket.bind(new InetSocketAddress(node.host(), port));

@@ -1,9 +1,11 @@
 package io.wharf.server.local;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Lists;
 import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.Lease;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
 import io.wharf.server.node.StoreConnection;
@@ -28,31 +30,41 @@ import org.jspecify.annotations.Nullable;
  * What {@code cluster status} prints.
  *
  * @param databasesError why {@code databases} is empty, if the catalog could not be read
+ * @param zoneRisks a sentence for each zone whose loss would stop storage or a group
  */
 public record StatusReport(
         String user,
         String password,
         List<NodeEntry> nodes,
         List<DatabaseEntry> databases,
-        @Nullable String databasesError) {
+        @Nullable String databasesError,
+        List<String> zoneRisks) {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
     private static final int MAX_TIMEOUT_COUNT = 8;
 
     /** {@code commitRequestBytes} is the size of the commit requests that a compute node has received as an owner. */
     public record NodeEntry(
             @JsonUnwrapped LocalNode node,
+            @Nullable String zone,
             @Nullable Long pid,
             NodeState state,
             @Nullable String problem,
             @Nullable Long commitRequestBytes) {}
 
     /** {@code writable} says whether the owner is up and has finished its takeover. */
-    public record DatabaseEntry(String name, String ownerGroup, String ownerNode, long epoch, boolean writable) {}
+    public record DatabaseEntry(
+            String name,
+            String ownerGroup,
+            String ownerNode,
+            long epoch,
+            boolean writable,
+            @Nullable String standbyNode) {}
 
     /** Asks all nodes and the catalog at once, each with a timeout, so that dead or paused nodes cost little time. */
     public static StatusReport readReport(ClusterDirectory directory)
             throws IOException, InterruptedException, ExecutionException {
         ClusterLayout layout = directory.readLayout();
+        Integer zoneCount = directory.readConfiguration().local().zones();
         Executor threads = task -> Thread.ofPlatform().daemon().start(task);
         List<NodeEntry> nodes = new ArrayList<>();
         List<Future<NodeState>> states = new ArrayList<>();
@@ -62,7 +74,8 @@ public record StatusReport(
                     .findProcess()
                     .map(ProcessHandle::pid)
                     .orElse(null);
-            nodes.add(new NodeEntry(node, pid, NodeState.DOWN, null, null));
+            nodes.add(new NodeEntry(
+                    node, zoneCount == null ? null : layout.getZone(node, zoneCount), pid, NodeState.DOWN, null, null));
             states.add(
                     pid == null
                             ? CompletableFuture.completedFuture(NodeState.DOWN)
@@ -71,6 +84,7 @@ public record StatusReport(
         }
         ClusterStatus status = new ClusterStatus(List.of(), List.of());
         Set<Integer> excludedNodes = Set.of();
+        List<String> zoneRisks = List.of();
         String databasesError = "no storage majority is available";
         List<NodeEntry> storageNodes =
                 nodes.stream().filter(entry -> entry.node.isStorage()).toList();
@@ -83,6 +97,11 @@ public record StatusReport(
                 status = awaitStatus(connection, nodes, threads);
                 databasesError = null;
                 excludedNodes = exclusions.get();
+                if (zoneCount != null) {
+                    List<NodeRecord> computeNodes = Lists.transform(status.nodes(), ClusterStatus.NodeStatus::node);
+                    zoneRisks = CompletableFuture.supplyAsync(() -> connection.listZoneRisks(computeNodes), threads)
+                            .get();
+                }
             } catch (TimeoutException | ExecutionException exception) {
                 databasesError =
                         "storage did not answer: " + Objects.requireNonNullElse(exception.getCause(), exception);
@@ -99,6 +118,7 @@ public record StatusReport(
                     index,
                     new NodeEntry(
                             entry.node,
+                            entry.zone,
                             entry.pid,
                             state,
                             state.getProblem(),
@@ -109,7 +129,8 @@ public record StatusReport(
                 layout.password(),
                 nodes,
                 status.databases().stream().map(StatusReport::describeDatabase).toList(),
-                databasesError);
+                databasesError,
+                zoneRisks);
     }
 
     /** On a busy machine this process is slow itself, so it waits beyond the timeout while the compute nodes may have storage. */
@@ -157,13 +178,20 @@ public record StatusReport(
                 .filter(entry -> entry.problem != null)
                 .forEach(entry -> text.append(entry.state.describeProblem(entry.node.id()))
                         .append('\n'));
+        zoneRisks.forEach(risk -> text.append(risk).append('\n'));
         if (databasesError != null) {
             return text + "\nThe databases are unknown: " + databasesError;
         }
-        text.append(
-                "%n%-18s %-14s %-18s %5s %8s".formatted("DATABASE", "OWNER GROUP", "OWNER NODE", "EPOCH", "WRITABLE"));
-        databases.forEach(entry -> text.append("%n%-18s %-14s %-18s %5d %8s"
-                .formatted(entry.name, entry.ownerGroup, entry.ownerNode, entry.epoch, entry.writable ? "yes" : "no")));
+        text.append("%n%-18s %-14s %-18s %5s %8s  %s"
+                .formatted("DATABASE", "OWNER GROUP", "OWNER NODE", "EPOCH", "WRITABLE", "STANDBY"));
+        databases.forEach(entry -> text.append("%n%-18s %-14s %-18s %5d %8s  %s"
+                .formatted(
+                        entry.name,
+                        entry.ownerGroup,
+                        entry.ownerNode,
+                        entry.epoch,
+                        entry.writable ? "yes" : "no",
+                        Objects.toString(entry.standbyNode, "-"))));
         return text.toString();
     }
 
@@ -179,6 +207,11 @@ public record StatusReport(
     private static DatabaseEntry describeDatabase(ClusterStatus.DatabaseStatus status) {
         Lease lease = status.database().lease();
         return new DatabaseEntry(
-                status.database().name(), lease.groupName(), lease.nodeId(), lease.epoch(), status.writable());
+                status.database().name(),
+                lease.groupName(),
+                lease.nodeId(),
+                lease.epoch(),
+                status.writable(),
+                status.standby().map(NodeRecord::getNodeId).orElse(null));
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import com.google.common.collect.Comparators;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -20,6 +21,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.RegistrationCheck;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.HeapMonitor;
@@ -69,6 +71,12 @@ public record ComputeNode(
         NodeRuntime runtime, Configuration configuration, NodeAddress address, String listenHost, Path directory) {
     public static final String ADMIN_USER = "admin";
     public static final String INITIAL_DATABASE = "wharf";
+    public static final int DEFAULT_DRAIN_SECONDS = 60;
+
+    /** The only node of a group drains briefly, because no client of the group can connect meanwhile. */
+    private static final Duration SOLE_NODE_DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration SQL_PORT_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(ComputeNode.class);
     /** Without a configured size, the file cache may take this fraction of the free disk space. */
@@ -77,13 +85,20 @@ public record ComputeNode(
     /** The same for the column cache, which only nodes that serve selective queries fill. */
     private static final int COLUMN_CACHE_DISK_DIVISOR = 3;
 
-    /** Returns when the node accepts clients. With {@code adminPasswordFile}, it initializes a new cluster. */
-    public void startNode(@Nullable Path adminPasswordFile) throws IOException {
+    /**
+     * Returns when the node accepts clients. With {@code adminPasswordFile}, it initializes a new cluster.
+     *
+     * @param awaitsSqlPort whether the node starts while another process has its SQL port, and waits for it
+     * @param drainTimeout how long open transactions may continue at the shutdown, if another node of the group is up
+     */
+    public void startNode(@Nullable Path adminPasswordFile, boolean awaitsSqlPort, Duration drainTimeout)
+            throws IOException {
         // The registration replaces a running node with this id, so a process that cannot listen must fail before it.
-        new ServerSocket(address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
+        new ServerSocket(awaitsSqlPort ? 0 : address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
         SSLContext clientTls = createClientTls();
         runtime.addService(new HeapMonitor(MemoryPool.HEAP));
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
+        connection.preferZone(address.zone());
         ClusterStore clusterStore = StoreConnection.retryUntilAvailable(() -> {
             RegistrationCheck.checkNoEarlierRelease(connection.getStore(), CommitOptions.DEFAULT);
             return ClusterStore.openOrCreate(connection.getStore());
@@ -125,7 +140,7 @@ public record ComputeNode(
         // A registration can also time out while storage is up, when many nodes start together.
         CommitService commits = runtime.addService(StoreConnection.retryUntilAvailable(() -> {
             RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
-            return CommitService.start(address, environment);
+            return CommitService.startCold(address, environment);
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
         commits.setPrefetchListener(executor::warmFiles);
@@ -155,11 +170,17 @@ public record ComputeNode(
 
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
+        commits.preloadGroupDatabases();
+        commits.markWarm();
+        if (awaitsSqlPort) {
+            runtime.markStarted(() -> NodeState.WAITING);
+        }
         InetSocketAddress sqlAddress = new InetSocketAddress(listenHost, address.sqlPort());
         ProtocolServer server = runtime.addService(ProtocolServer.start(
                 engine,
                 ProtocolOptions.createDefault(
-                        sqlAddress, configuration.compute().maxConnections(), clientTls)));
+                        sqlAddress, configuration.compute().maxConnections(), clientTls),
+                awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
         Gauge.builder("wharf.data.bucket.unavailable", () -> connection.isDataBucketAvailable() ? 0 : 1)
                 .register(runtime.getMeterRegistry());
@@ -173,7 +194,22 @@ public record ComputeNode(
                 : commits.getTopology().isReplaced(commits.getNode())
                         ? NodeState.REPLACED
                         : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
+        runtime.addService(() -> drainNode(commits, server, drainTimeout));
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
+    }
+
+    /** The first step of a shutdown, while all services still run. */
+    private void drainNode(CommitService commits, ProtocolServer server, Duration timeout) throws IOException {
+        // The commands of an earlier release fail on a state that they do not know.
+        NodeState state = commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.DRAINING_STATE)
+                ? NodeState.DRAINING
+                : NodeState.DOWN;
+        runtime.markStarted(() -> state);
+        commits.handOverDatabases();
+        server.drainSessions(
+                commits.getTopology().hasGroupPeer(commits.getNode())
+                        ? timeout
+                        : Comparators.min(timeout, SOLE_NODE_DRAIN_TIMEOUT));
     }
 
     /** Stops a node that has the wrong bucket. One that cannot reach it starts, and checks it at the first use. */
@@ -291,6 +327,7 @@ public record ComputeNode(
                         "wharf.owned.databases",
                         () -> store.isAvailable() ? commits.getOwnedVersions().size() : 0)
                 .register(registry);
+        Gauge.builder("wharf.standby.databases", commits::countStandbyDatabases).register(registry);
         Gauge.builder("wharf.owner.subscribers", commits::countOwnerSubscribers).register(registry);
         Gauge.builder("wharf.relay.subscribers", commits::countRelaySubscribers).register(registry);
         Gauge.builder("wharf.cache.bytes", tableStorage::getCacheSizeBytes).register(registry);

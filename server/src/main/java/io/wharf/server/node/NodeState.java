@@ -5,7 +5,7 @@ import io.wharf.store.StorageNodeStatus;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a node process. A node reports the first six itself. */
+/** The state of a node process. A node reports all but the last two itself. */
 public enum NodeState {
     STARTING("it is starting. If this lasts, its log says what it waits for"),
     RECOVERING("it has not caught up with its peers or verified its disk. Start the other storage nodes"),
@@ -13,6 +13,8 @@ public enum NodeState {
     DEGRADED(
             "it cannot write to its directory, so other nodes flush in its place. Free space on its disk, or repair it"),
     REPLACED("another process has started with its --id, so it refuses statements. Stop it"),
+    WAITING("it is warm, and another process still listens on its --sql-port. Stop that process"),
+    DRAINING("it is shutting down, and waits for its open transactions. Connect to another node"),
     UP(null),
     UNRESPONSIVE("its process does not answer. Check whether it is paused, overloaded or cut off"),
     DOWN("its process is not running. Start it");

@@ -9,6 +9,7 @@ import io.wharf.store.protocol.StoreMembership;
 import io.wharf.store.replica.RebalancePlanner;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.slf4j.Logger;
@@ -81,16 +82,30 @@ public final class StorageNodes {
                 .forEach(node ->
                         text.append("Node %d was replaced because it was silent. It joins again if it returns.\n"
                                 .formatted(node.getIndex())));
-        if (layout.getMap().getZonesCount() > 0) {
-            layout.listCriticalZones()
-                    .forEach(zone -> text.append(
-                            "Storage would not survive the loss of %s, with two replicas of a shard or all witnesses.\n"
-                                    .formatted(zone.isEmpty() ? "the nodes without a zone" : "zone " + zone)));
-        }
+        listZoneRisks(layout).forEach(risk -> text.append(risk).append('\n'));
         return text.append("Map version %d: %s.\n"
                         .formatted(
                                 layout.getVersion(), RebalancePlanner.isBalanced(layout) ? "balanced" : "rebalancing"))
                 .toString();
+    }
+
+    List<String> listZoneRisks() {
+        return listZoneRisks(membership.readLayout());
+    }
+
+    private static List<String> listZoneRisks(ShardLayout layout) {
+        List<String> risks = new ArrayList<>();
+        if (layout.getMap().getZonesCount() > 0) {
+            layout.listCriticalZones()
+                    .forEach(zone -> risks.add(
+                            "Storage would not survive the loss of %s, with two replicas of a shard or all witnesses."
+                                    .formatted(zone.isEmpty() ? "the nodes without a zone" : "zone " + zone)));
+            if (layout.getMap().getShards(0).getWitnessCount() == 0) {
+                risks.add(
+                        "Storage has no witness, so it may not survive a restart of another node while a zone is lost.");
+            }
+        }
+        return risks;
     }
 
     private static void applyChange(Runnable change) {

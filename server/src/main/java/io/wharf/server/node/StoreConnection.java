@@ -2,8 +2,10 @@ package io.wharf.server.node;
 
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterIdentity;
+import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.DataBucket;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.SplitStore;
 import io.wharf.common.rpc.RpcTls;
 import io.wharf.common.rpc.RpcTransport;
@@ -19,6 +21,7 @@ import io.wharf.store.s3.S3ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -102,6 +105,21 @@ public final class StoreConnection implements AutoCloseable {
         } catch (IllegalStateException | StoreUnavailableException exception) {
             throw new UsageException("cannot use " + config + ": " + exception.getMessage(), exception);
         }
+    }
+
+    /** Makes reads prefer the storage nodes of {@code zone}, unless it is empty. */
+    void preferZone(String zone) {
+        if (store instanceof ReplicatedObjectStore replicatedStore) {
+            replicatedStore.preferZone(zone);
+        }
+    }
+
+    /** Returns a sentence for each zone whose loss would stop storage or a compute group of {@code computeNodes}. */
+    public List<String> listZoneRisks(List<NodeRecord> computeNodes) {
+        List<String> risks = new ArrayList<>(
+                store instanceof ReplicatedObjectStore ? getStorageNodes().listZoneRisks() : List.of());
+        risks.addAll(ClusterStatus.listZoneRisks(computeNodes));
+        return risks;
     }
 
     /** Returns the whole storage. The cluster's objects are those of a {@link ClusterStore} on it. */

@@ -42,6 +42,11 @@ public interface Environment {
         return Optional.empty();
     }
 
+    /** Returns whether {@code node} has served a request so recently that it will probably serve the next. */
+    default boolean hasJustAnswered(int node) {
+        return false;
+    }
+
     /** Returns monotonic time. Only liveness depends on it. */
     long getTimeNanos();
 

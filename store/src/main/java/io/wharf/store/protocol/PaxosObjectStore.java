@@ -275,7 +275,11 @@ public class PaxosObjectStore implements ObjectStore {
         int permitCount = isShort ? Math.max(MIN_SHORT_READ_PERMIT_COUNT, (int) BlobFormat.countBlocks(length)) : 1;
         permits.acquireUninterruptibly(permitCount);
         try {
-            return new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
+            return new BlobDownload(
+                            chosen.shard(),
+                            group,
+                            chosen.record(),
+                            router.preferLocalZone(chosen.shard(), chosen.node()))
                     .readRange(offset, length, sink);
         } finally {
             permits.release(permitCount);

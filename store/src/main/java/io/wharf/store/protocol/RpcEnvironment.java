@@ -35,7 +35,10 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private record Connections(RpcClient votes, RpcClient bulk, AtomicLong reconnectTimeNanos) {}
+    private static final long ANSWER_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private record Connections(
+            RpcClient votes, RpcClient bulk, AtomicLong reconnectTimeNanos, AtomicLong answerTimeNanos) {}
 
     private final Map<Integer, InetSocketAddress> configuredAddresses;
     private final RpcTransport voteTransport;
@@ -78,6 +81,13 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public boolean hasJustAnswered(int node) {
+        Connections connections = connectionsByNode.get(node);
+        return connections != null
+                && System.nanoTime() - connections.answerTimeNanos().get() < ANSWER_VALIDITY_NANOS;
+    }
+
+    @Override
     public long getTimeNanos() {
         return System.nanoTime();
     }
@@ -97,7 +107,8 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
         return new Connections(
                 voteTransport.createClient(address),
                 bulkTransport.createBulkClient(address),
-                new AtomicLong(System.nanoTime()));
+                new AtomicLong(System.nanoTime()),
+                new AtomicLong(System.nanoTime() - ANSWER_VALIDITY_NANOS));
     }
 
     private Reply decodeReply(
@@ -117,6 +128,9 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
         if (reply.getNodeIndex() != node) {
             logMisconfiguration(node, connections, "is node " + reply.getNodeIndex());
             return Reply.getDefaultInstance();
+        }
+        if (reply.getCode() == Reply.Code.OK) {
+            connections.answerTimeNanos().set(System.nanoTime());
         }
         return reply;
     }

@@ -54,6 +54,7 @@ public final class ShardRouter {
     private final Set<Integer> unidentifiedNodes = ConcurrentHashMap.newKeySet();
 
     private volatile boolean trustsOnlyRemainingMap;
+    private volatile String localZone = "";
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
 
@@ -77,6 +78,21 @@ public final class ShardRouter {
     /** Applies {@code --accept-data-loss}: one node's map is trusted if two nodes report that they have no cluster id. */
     public void trustOnlyRemainingMap() {
         trustsOnlyRemainingMap = true;
+    }
+
+    public void setLocalZone(String zone) {
+        localZone = zone;
+    }
+
+    /** Returns a replica of {@code shard} in the local zone that has just answered, or else {@code defaultNode}. */
+    int preferLocalZone(ShardClient shard, int defaultNode) {
+        return localZone.isEmpty()
+                ? defaultNode
+                : shard.getNodes().stream()
+                        .filter(node ->
+                                getLayout().getZone(node).equals(localZone) && environment.hasJustAnswered(node))
+                        .findFirst()
+                        .orElse(defaultNode);
     }
 
     public Environment getEnvironment() {
