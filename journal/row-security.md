@@ -40,3 +40,19 @@ records references, separately for the statement and for each stored text.
 - The detail of errors 23502 and 23505 printed columns that the role may not read.
 - Removing the values from every error under row security also hid the name of an unset `app.tenant`, which is the most common mistake. Only a policy
   that can fail on a row now causes that.
+
+## Cost
+
+CPU µs of the node for a prepared statement, without compiler threads, on a busy machine. The table has 2 million rows and 2,000 customers. The policy is
+`customer = current_setting('app.c')::int`, and the control passes the customer as a parameter. Three alternating runs of 1 s.
+
+| Statement | Policy | Filter written out |
+|---|---|---|
+| Lookup by key | 160, 123, 134 | 105, 125, 108 |
+| Sum by status | 106, 142, 122 | 86, 106, 92 |
+| Last 20 rows | 154, 135, 127 | 111, 126, 128 |
+| Count with a condition that can fail | 100, 127, 124 | 107, 144, 128 |
+| Update by key | 7,973; 6,235; 5,652 | 4,977; 3,306; 3,733 |
+| Upsert | 4,748; 5,456; 3,716 | 2,454; 2,300; 2,119 |
+
+A read costs up to about 30 µs more, or 1.0 to 1.3 times by the medians. The writes ran too few times to be compiled, and were not profiled.

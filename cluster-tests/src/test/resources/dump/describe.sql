@@ -35,3 +35,9 @@ INSERT INTO sales.customers (name) VALUES ('new') RETURNING id > 2, tier, tags;
 INSERT INTO "Order Lines" (customer_id) VALUES (1) RETURNING id > 195 AND id % 5 = 0, added;
 INSERT INTO invoices DEFAULT VALUES RETURNING id > 1, substr(number, 4)::int < 1000, is_open;
 ROLLBACK;
+
+SET ROLE "dump reader";
+TABLE own_tickets ORDER BY 1;
+SELECT has_column_privilege('tickets', 'secret', 'SELECT'), has_column_privilege('tickets', 'secret', 'UPDATE');
+SELECT policyname, permissive, roles, cmd FROM pg_policies ORDER BY 1;
+RESET ROLE;

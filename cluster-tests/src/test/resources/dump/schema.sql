@@ -69,3 +69,16 @@ SELECT 1 + n % 2, n * 1.25, n / 3.0::float8, md5(n::text)::uuid, jsonb_build_obj
        date '2024-01-01' + n
 FROM generate_series(1, 20) n ORDER BY n;
 INSERT INTO invoices DEFAULT VALUES;
+
+CREATE TABLE tickets (id int PRIMARY KEY, team int, secret text);
+CREATE TABLE teams (team int, member text);
+INSERT INTO tickets SELECT n, n % 3, 'x' FROM generate_series(1, 9) n;
+INSERT INTO teams VALUES (1, 'dump reader'), (2, 'other');
+ALTER TABLE tickets ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY of_team ON tickets FOR SELECT TO "dump reader"
+    USING (EXISTS (SELECT 1 FROM teams WHERE teams.team = tickets.team AND member = current_user));
+CREATE POLICY "not first" ON tickets AS RESTRICTIVE USING (tickets.id > team) WITH CHECK (id IN (SELECT team FROM teams));
+CREATE VIEW own_tickets WITH (security_barrier, security_invoker) AS SELECT id FROM tickets;
+ALTER TABLE tickets RENAME team TO team_id;
+GRANT SELECT (id, team_id), UPDATE (secret) ON tickets TO "dump reader";
+GRANT SELECT ON teams, own_tickets TO PUBLIC;
