@@ -29,3 +29,4 @@ SELECT 'k' ~ 'k$+';
 SELECT 'k{2' ~ 'k{2';
 SELECT 'k' ~ 'k{1,256}';
 SELECT 'k' ~ '\x{6b}';
+SELECT f, regexp_replace(E'a\nb\nab', '^b|a.b|a[^x]', '-', 'g' || f), regexp_like(E'a\n' || f, '(?p)a.'), regexp_like(E'a\n' || f, '.^w', 'w') FROM unnest('{n,s,p,w}'::text[]) f ORDER BY 1;

@@ -3,6 +3,8 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.wharf.data.format.JsonText;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,5 +86,17 @@ class ExplainTest extends EngineTestBase {
         assertThat(local.query(sql)).endsWith("Stored indexes: by_balance");
         await().untilAsserted(() ->
                 assertThat(local.query(sql)).startsWith("Local executor").doesNotContain("Stored indexes: by_balance"));
+    }
+
+    @Test
+    void formatsThePlanAsJson() {
+        JsonNode statement = JsonText.parseJson(local.queryValue(
+                        "EXPLAIN (ANALYZE, FORMAT JSON) UPDATE accounts SET balance = 0 WHERE balance > 150"))
+                .get(0);
+        assertThat(statement.at("/Plan/Node Type").asText()).isEqualTo("UPDATE");
+        assertThat(statement.at("/Plan/Actual Rows").asLong()).isEqualTo(1);
+        assertThat(statement.at("/Plan/Plans").findValuesAsText("Relation Name"))
+                .containsExactly("accounts");
+        assertThat(statement.get("Execution Time").asDouble()).isPositive();
     }
 }

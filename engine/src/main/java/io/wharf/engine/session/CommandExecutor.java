@@ -366,6 +366,11 @@ final class CommandExecutor {
             lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", (System.nanoTime() - startNanos) / 1e6));
         }
 
+        if (explain.asJson()) {
+            return Results.createBuffered(
+                    "EXPLAIN",
+                    List.of(RowBatch.of(List.of(SqlType.JSON), List.of(List.of(PlanJson.formatLines(lines))))));
+        }
         return Results.createText("EXPLAIN", 1, lines.stream().map(List::of).toList());
     }
 

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the engine derives from a command's plan, each part on first use. Thread-safe. */
 public final class CommandQueries {
-    private static final List<ResultColumn> EXPLAIN_COLUMNS = List.of(new ResultColumn("QUERY PLAN", SqlType.TEXT));
 
     private final Command command;
     private final List<Plan> definitionPlans;
@@ -201,7 +200,8 @@ public final class CommandQueries {
             case Command.Query query -> query.columns();
             case Command.LockingQuery query -> query.columns();
             case Write write -> write.returning().isEmpty() ? null : write.returning();
-            case Command.Explain _ -> EXPLAIN_COLUMNS;
+            case Command.Explain explain ->
+                List.of(new ResultColumn("QUERY PLAN", explain.asJson() ? SqlType.JSON : SqlType.TEXT));
             default -> null;
         };
     }

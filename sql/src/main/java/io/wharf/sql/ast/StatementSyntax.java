@@ -22,7 +22,7 @@ public sealed interface StatementSyntax
     /** {@code query FOR UPDATE OF tables}. The body of {@code query} is a SELECT. */
     record LockingQuery(QuerySyntax query, List<TableSyntax.NamedTable> tables) implements StatementSyntax {}
 
-    record ExplainStatement(StatementSyntax statement, boolean analyze) implements StatementSyntax {}
+    record ExplainStatement(StatementSyntax statement, boolean analyze, boolean asJson) implements StatementSyntax {}
 
     /** An option of COPY or EXPLAIN, or a storage parameter. {@code values} is empty if only the name is given. */
     record Option(String name, List<String> values, int offset) {}

@@ -1,5 +1,6 @@
 package io.wharf.sql.ast;
 
+import io.wharf.data.SqlType;
 import io.wharf.sql.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,25 @@ public sealed interface TableSyntax {
             List<Identifier> usingColumns,
             boolean natural)
             implements TableSyntax {}
+
+    /**
+     * {@code jsonb_to_recordset}, {@code json_populate_record} or the like.
+     *
+     * @param rowTypeName the relation whose columns the records have; if null, those are the columns of {@code alias} with {@code columnTypes}
+     */
+    record JsonRecords(
+            String functionName,
+            ExpressionSyntax json,
+            @Nullable QualifiedName rowTypeName,
+            List<SqlType> columnTypes,
+            boolean withOrdinality,
+            @Nullable Alias alias)
+            implements TableSyntax {}
+
+    record SampledTable(
+            TableSyntax table,
+            ExpressionSyntax percentage,
+            @Nullable ExpressionSyntax seed) implements TableSyntax {}
 
     record AliasedJoin(TableSyntax join, Alias alias) implements TableSyntax {}
 }

@@ -84,7 +84,7 @@ public final class Binder {
             case StatementSyntax.UtilityStatement utility -> utility.command();
             case StatementSyntax.CopyStatement copy -> new CopyBinder(context, copy).bindCopy();
             case StatementSyntax.ExplainStatement explain ->
-                new Command.Explain(bindCommand(context, explain.statement()), explain.analyze());
+                new Command.Explain(bindCommand(context, explain.statement()), explain.analyze(), explain.asJson());
             case StatementSyntax.DeclareStatement declare ->
                 new Command.DeclareCursor(
                         declare.cursorName(), bindQuery(context, declare.query()), declare.withHold());

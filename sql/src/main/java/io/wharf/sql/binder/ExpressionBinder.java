@@ -328,6 +328,9 @@ final class ExpressionBinder {
                                             .filter(Objects::nonNull)
                                             .toList())));
         }
+        if (getWholeRows().isWholeRow(left) || getWholeRows().isWholeRow(operator.right())) {
+            return getWholeRows().compareRecords(symbol, left, operator.right());
+        }
         List<Expression> leftFields = bindFields(left);
         if (left instanceof ExpressionSyntax.Row
                 && operator.right() instanceof ExpressionSyntax.Subquery subquery
@@ -345,12 +348,12 @@ final class ExpressionBinder {
 
     /** Binds the fields of a row constructor, or a scalar as a single field. */
     private List<Expression> bindFields(ExpressionSyntax syntax) {
-        return syntax instanceof ExpressionSyntax.Row row ? bindAll(row.fields()) : List.of(bind(syntax));
+        return syntax instanceof ExpressionSyntax.Row ? getWholeRows().bindFields(syntax) : List.of(bind(syntax));
     }
 
     private Expression bindNullTest(ExpressionSyntax.NullTest test) {
         List<Expression> tests = new ArrayList<>();
-        for (Expression field : bindFields(test.operand())) {
+        for (Expression field : getWholeRows().bindFields(test.operand())) {
             boolean isUntypedParameter = field instanceof Expression.Parameter && Coercions.isUnknown(field);
             if (isUntypedParameter) {
                 context.getParameters().markUsedWithoutType();

@@ -15,6 +15,7 @@ import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SetFunction;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -80,15 +81,19 @@ final class FromBinder {
             case TableSyntax.DerivedTable derived -> {
                 BoundQuery query = QueryBinder.bindQuery(
                         context, derived.query(), derived.lateral() ? outer.createChild(preceding) : outer);
-                Plan plan = query.toPlan(context);
-                yield new Source(
-                        plan,
-                        nameColumns(
-                                Field.createAll(query.names(), Field.referenceSymbols(plan.outputs())),
-                                derived.alias(),
-                                UNNAMED_PREFIX + preceding.relations().size()));
+                yield nameQuery(
+                        query,
+                        derived.alias(),
+                        UNNAMED_PREFIX + preceding.relations().size());
             }
             case TableSyntax.FunctionTable function -> bindFunctionTable(function, preceding);
+            case TableSyntax.JsonRecords records -> {
+                BoundQuery query = JsonRecordBinder.bindRecords(
+                        new ExpressionBinder(context, outer.createChild(preceding), Clause.of("functions in FROM")),
+                        records);
+                yield nameQuery(query, records.alias(), records.functionName());
+            }
+            case TableSyntax.SampledTable sample -> bindSample(sample);
             case TableSyntax.JoinedTable join -> bindJoin(join, preceding);
             case TableSyntax.AliasedJoin aliased -> {
                 Source join = bindTable(aliased.join(), preceding);
@@ -100,6 +105,51 @@ final class FromBinder {
                                 aliased.alias().name()));
             }
         };
+    }
+
+    private Source nameQuery(BoundQuery query, TableSyntax.@Nullable Alias alias, String defaultName) {
+        Plan plan = query.toPlan(context);
+        return new Source(
+                plan,
+                nameColumns(
+                        Field.createAll(query.names(), Field.referenceSymbols(plan.outputs())), alias, defaultName));
+    }
+
+    /** Each row is chosen independently. With a seed, that depends on its primary key, or without one on all its values. */
+    private Source bindSample(TableSyntax.SampledTable sample) {
+        Source source = bindTable(sample.table(), Namespace.EMPTY);
+        ExpressionBinder binder = new ExpressionBinder(context, outer, Clause.of("TABLESAMPLE"));
+        CallBinder calls = new CallBinder(binder);
+        List<Expression> hashedValues = new ArrayList<>();
+        if (sample.seed() != null) {
+            hashedValues.add(context.getCoercions()
+                    .coerceOperand(
+                            binder.bind(sample.seed()),
+                            SqlType.DOUBLE,
+                            "REPEATABLE",
+                            sample.seed().offset()));
+            Namespace.Relation table = source.namespace().relations().getFirst();
+            (table.primaryKey().isEmpty()
+                            ? table.fields().stream().map(Field::value).toList()
+                            : table.primaryKey())
+                    .forEach(value -> hashedValues.add(binder.referenceField(value, BindContext.NO_OFFSET)));
+        }
+        return new Source(
+                new Plan.Filter(
+                        source.plan(),
+                        new Expression.Comparison(
+                                ComparisonOperator.LESS,
+                                calls.createFunctionCall(
+                                        hashedValues.isEmpty() ? "random" : "wharf_sample_hash", hashedValues),
+                                calls.createFunctionCall(
+                                        "wharf_sample_fraction",
+                                        List.of(context.getCoercions()
+                                                .coerceOperand(
+                                                        binder.bind(sample.percentage()),
+                                                        SqlType.REAL,
+                                                        "TABLESAMPLE",
+                                                        sample.percentage().offset()))))),
+                source.namespace());
     }
 
     private static Namespace nameColumns(List<Field> fields, TableSyntax.@Nullable Alias alias, String defaultName) {
@@ -181,13 +231,7 @@ final class FromBinder {
         if (macro != null && !table.withOrdinality()) {
             BoundQuery query = new CatalogCalls(binder)
                     .expandTableMacro(macro, binder.bindAll(table.call().arguments()));
-            Plan rows = query.toPlan(context);
-            return new Source(
-                    rows,
-                    nameColumns(
-                            Field.createAll(query.names(), Field.referenceSymbols(rows.outputs())),
-                            table.alias(),
-                            name));
+            return nameQuery(query, table.alias(), name);
         }
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;

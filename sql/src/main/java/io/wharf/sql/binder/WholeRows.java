@@ -1,8 +1,10 @@
 package io.wharf.sql.binder;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import java.util.ArrayList;
@@ -11,9 +13,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds a whole-row reference as JSON, where it is the argument of a function that would convert it to JSON. */
+/** Binds a whole-row reference in a comparison, or as the argument of a function that converts it to JSON. */
 final class WholeRows {
     private static final Set<String> CONVERTING_FUNCTIONS = Set.of(
             "to_json",
@@ -57,6 +60,65 @@ final class WholeRows {
                 : functionName;
     }
 
+    boolean isWholeRow(ExpressionSyntax syntax) {
+        return findRelation(syntax) != null;
+    }
+
+    /** Binds the fields of a row constructor or a whole-row reference, or a scalar as a single field. */
+    List<Expression> bindFields(ExpressionSyntax syntax) {
+        if (syntax instanceof ExpressionSyntax.Row row) {
+            return row.fields().stream()
+                    .flatMap(field -> field instanceof ExpressionSyntax.Star
+                            ? bindFields(field).stream()
+                            : Stream.of(binder.bind(field)))
+                    .toList();
+        }
+        Namespace.Relation relation = findRelation(syntax);
+        return relation == null
+                ? List.of(binder.bind(syntax))
+                : referenceFields(relation, syntax.offset()).stream()
+                        .map(Field::value)
+                        .toList();
+    }
+
+    /** Compares two records, at least one of which is a whole row. Their NULL fields are equal, and only an absent row is NULL. */
+    Expression compareRecords(String symbol, ExpressionSyntax left, ExpressionSyntax right) {
+        boolean testsEquality = symbol.equals("=") || symbol.equals(ExpressionSyntax.IS_NOT_DISTINCT_FROM);
+        if (!testsEquality && !symbol.equals("<>") && !symbol.equals(ExpressionSyntax.IS_DISTINCT_FROM)) {
+            throw WharfException.createUnsupported("ordering whole-row references");
+        }
+        List<Expression> absences = List.of(testAbsence(left), testAbsence(right));
+        Expression areEqual = Expressions.combineConjuncts(List.of(
+                new Expression.Comparison(ComparisonOperator.EQUAL, absences.getFirst(), absences.getLast()),
+                new Comparisons(binder.getContext())
+                        .compareRows(ExpressionSyntax.IS_NOT_DISTINCT_FROM, bindFields(left), bindFields(right))));
+        Expression result = testsEquality ? areEqual : new Expression.Not(areEqual);
+        return symbol.startsWith("IS")
+                ? result
+                : new Expression.Case(
+                        SqlType.BOOLEAN,
+                        List.of(new Expression.When(
+                                new Expression.Or(absences), Coercions.createNull(SqlType.BOOLEAN))),
+                        result);
+    }
+
+    /** Without a primary key, a row of only NULLs is error 0A000 if it may be an absent one. */
+    private Expression testAbsence(ExpressionSyntax syntax) {
+        Namespace.Relation relation = findRelation(syntax);
+        if (relation == null || !binder.getContext().mayLackRows()) {
+            return Expressions.FALSE;
+        } else if (!relation.primaryKey().isEmpty()) {
+            return new Expression.IsNull(relation.primaryKey().getFirst());
+        }
+        Expression hasOnlyNulls = Expressions.combineConjuncts(bindFields(syntax).stream()
+                .<Expression>map(Expression.IsNull::new)
+                .toList());
+        return new Expression.Case(
+                SqlType.BOOLEAN,
+                List.of(new Expression.When(hasOnlyNulls, new Expression.IsNull(bindArgument(syntax)))),
+                Expressions.FALSE);
+    }
+
     private Namespace.@Nullable Relation findRelation(ExpressionSyntax syntax) {
         return switch (syntax) {
             case ExpressionSyntax.Star star
@@ -83,15 +145,7 @@ final class WholeRows {
         if (relation == null) {
             return binder.bind(syntax);
         }
-        List<Field> rowTypeFields = relation.rowTypeFields();
-        List<Field> fields = (rowTypeFields == null ? relation.fields() : rowTypeFields)
-                .stream()
-                        .map(field -> new Field(
-                                field.name(),
-                                rowTypeFields == null
-                                        ? binder.referenceField(field.value(), syntax.offset())
-                                        : binder.copyField(field.value(), syntax.offset())))
-                        .toList();
+        List<Field> fields = referenceFields(relation, syntax.offset());
         if (relation.primaryKey().isEmpty()) {
             return createObject(fields, binder.getContext().mayLackRows());
         }
@@ -100,6 +154,18 @@ final class WholeRows {
                 List.of(new Expression.When(
                         new Expression.IsNull(relation.primaryKey().getFirst()), Coercions.createNull(SqlType.JSON))),
                 createObject(fields, false));
+    }
+
+    private List<Field> referenceFields(Namespace.Relation relation, int offset) {
+        List<Field> rowTypeFields = relation.rowTypeFields();
+        return (rowTypeFields == null ? relation.fields() : rowTypeFields)
+                .stream()
+                        .map(field -> new Field(
+                                field.name(),
+                                rowTypeFields == null
+                                        ? binder.referenceField(field.value(), offset)
+                                        : binder.copyField(field.value(), offset)))
+                        .toList();
     }
 
     private Expression createObject(List<Field> fields, boolean mayBeAbsent) {

@@ -57,7 +57,7 @@ public sealed interface Command
 
     record CopyTo(Query query, CopyOptions options) implements Command {}
 
-    record Explain(Command command, boolean analyze) implements Command {}
+    record Explain(Command command, boolean analyze, boolean asJson) implements Command {}
 
     /**
      * EXECUTE. {@code arguments} yields one row, in which quoted literals are text; the caller casts each value to its

@@ -44,6 +44,8 @@ public final class FunctionCatalog {
         ArithmeticOperators.defineAll(SCALARS);
         TypeNameFunctions.defineAll(SCALARS);
         PrivilegeFunctions.defineAll(SCALARS);
+        RowFunctions.defineAll(SCALARS);
+        JsonPathFunctions.defineAll(SCALARS, SET_COLUMNS);
         MathFunctions.defineAll(SCALARS);
         NumberFormatting.defineAll(SCALARS);
         StringFunctions.defineAll(SCALARS);

@@ -102,7 +102,7 @@ final class RegularExpressions {
 
     private static Pattern compileTranslation(String flagPrefix, String pattern, int options) {
         String translated = flagPrefix + "(?:"
-                + translatePattern(pattern, flagPrefix.contains("m"), flagPrefix.contains("i")) + ")";
+                + translatePattern(pattern, !flagPrefix.contains("s"), flagPrefix.contains("i")) + ")";
         try {
             return Pattern.compile(translated, options);
         } catch (PatternSyntaxException exception) {
@@ -115,19 +115,22 @@ final class RegularExpressions {
 
     private static String translateFlags(String flags) {
         boolean ignoresCase = false;
-        boolean isLineBased = false;
+        String newlineFlags = "s";
         for (int index = 0; index < flags.length(); index++) {
             char flag = flags.charAt(index);
             switch (flag) {
                 case 'i', 'c' -> ignoresCase = flag == 'i';
-                case 'n', 'm', 's' -> isLineBased = flag != 's';
+                case 'n', 'm' -> newlineFlags = "m";
+                case 's' -> newlineFlags = "s";
+                case 'p' -> newlineFlags = "-m";
+                case 'w' -> newlineFlags = "ms";
                 case 'g', 't' -> {}
-                case 'b', 'e', 'p', 'q', 'w', 'x' ->
+                case 'b', 'e', 'q', 'x' ->
                     throw WharfException.createUnsupported("regular expression option \"" + flag + "\"");
                 default -> throw Results.createInvalidParameter("invalid regular expression option: \"" + flag + "\"");
             }
         }
-        return "(?" + (ignoresCase ? "i" : "") + (isLineBased ? "m)" : "s)");
+        return "(?" + (ignoresCase ? "i" : "") + newlineFlags + ")";
     }
 
     private static String translatePattern(String pattern, boolean isLineBased, boolean ignoresCase) {

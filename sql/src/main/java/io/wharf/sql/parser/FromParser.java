@@ -1,10 +1,13 @@
 package io.wharf.sql.parser;
 
+import io.wharf.common.SqlState;
+import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.plan.Plan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -115,7 +118,9 @@ final class FromParser {
             throw tokens.createUnsupported(tokens.peek().text() + " in FROM");
         }
         QualifiedName name = parseTableName();
-        if (tokens.isAt("(")) {
+        if (tokens.isAt("(") && name.getLastPart().matches("jsonb?_(to|populate)_record(set)?")) {
+            return parseJsonRecords(name.getLastPart());
+        } else if (tokens.isAt("(")) {
             ExpressionSyntax.FunctionCall call = calls.parseCall(name);
             return new TableSyntax.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
         }
@@ -126,8 +131,51 @@ final class FromParser {
                     .withHint(
                             "FOR VERSION AS OF or FOR SYSTEM_TIME AS OF must directly follow the table name, before the alias.");
         }
-        tokens.rejectFeature("TABLESAMPLE", "tablesample");
-        return table;
+        if (!tokens.accept("tablesample")) {
+            return table;
+        } else if (!tokens.acceptAny("system", "bernoulli")) {
+            throw tokens.createError(
+                    SqlState.UNDEFINED_OBJECT,
+                    "tablesample method " + tokens.peek().text() + " does not exist",
+                    tokens.getOffset());
+        }
+        return new TableSyntax.SampledTable(
+                table,
+                tokens.parseParenthesized(expressions::parseExpression),
+                tokens.accept("repeatable") ? tokens.parseParenthesized(expressions::parseExpression) : null);
+    }
+
+    private TableSyntax parseJsonRecords(String functionName) {
+        tokens.expect("(");
+        QualifiedName rowTypeName = functionName.contains("populate") ? parseNullRow() : null;
+        ExpressionSyntax json = expressions.parseExpression();
+        tokens.expect(")");
+        if (rowTypeName != null) {
+            return new TableSyntax.JsonRecords(
+                    functionName, json, rowTypeName, List.of(), tokens.accept("with", "ordinality"), parseAlias());
+        }
+        String aliasName = tokens.accept("as") && tokens.isAt("(") ? functionName : tokens.parseName();
+        List<Identifier> names = new ArrayList<>();
+        List<SqlType> types = tokens.parseParenthesizedList(() -> {
+            names.add(tokens.parseIdentifier());
+            return new TypeParser(tokens).parseType();
+        });
+        return new TableSyntax.JsonRecords(
+                functionName, json, null, types, false, new TableSyntax.Alias(aliasName, names));
+    }
+
+    /** Parses {@code NULL::name} and the comma after it. */
+    private QualifiedName parseNullRow() {
+        boolean isStandardCast = tokens.accept("cast", "(", "null", "as");
+        if (!isStandardCast && !tokens.accept("null", "::")) {
+            throw tokens.createUnsupported("a base record other than NULL::table_name");
+        }
+        QualifiedName name = tokens.parseQualifiedName();
+        if (isStandardCast) {
+            tokens.expect(")");
+        }
+        tokens.expect(",");
+        return name;
     }
 
     private TableSyntax.@Nullable Alias parseAlias() {

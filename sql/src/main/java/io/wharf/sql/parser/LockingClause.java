@@ -57,9 +57,10 @@ record LockingClause(QuerySyntax query, List<String> tableNames) {
                 if (tableNames.isEmpty()
                         && (item instanceof TableSyntax.DerivedTable
                                 || item instanceof TableSyntax.AliasedJoin
+                                || item instanceof TableSyntax.SampledTable
                                 || item instanceof TableSyntax.PastTable)) {
                     throw WharfException.createUnsupported(
-                                    "FOR UPDATE of a subquery, an aliased join or a past version")
+                                    "FOR UPDATE of a subquery, an aliased join, a sample or a past version")
                             .withHint("Name the tables with FOR UPDATE OF.");
                 }
                 yield Stream.empty();

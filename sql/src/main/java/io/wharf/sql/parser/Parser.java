@@ -177,13 +177,15 @@ public final class Parser {
 
     private StatementSyntax parseExplain() {
         boolean analyze = tokens.acceptAny("analyze", "analyse");
+        boolean asJson = false;
         if (!tokens.accept("verbose") && tokens.isAt("(") && !queries.isAtParenthesizedQuery()) {
             for (StatementSyntax.Option option : CopyParser.parseOptions(tokens)) {
                 String value = String.join(" ", option.values()).toLowerCase(Locale.ROOT);
                 if (option.name().equals("analyze")) {
                     analyze = !FALSE_WORDS.contains(value);
-                } else if (!IGNORED_EXPLAIN_OPTIONS.contains(option.name())
-                        && !(option.name().equals("format") && value.equals("text"))) {
+                } else if (option.name().equals("format") && (value.equals("text") || value.equals("json"))) {
+                    asJson = value.equals("json");
+                } else if (!IGNORED_EXPLAIN_OPTIONS.contains(option.name())) {
                     throw tokens.createUnsupported(("EXPLAIN option " + option.name() + " " + value).strip());
                 }
             }
@@ -193,7 +195,7 @@ public final class Parser {
         if (statement instanceof SchemaSyntax) {
             throw tokens.createUnsupported("EXPLAIN of SELECT INTO");
         }
-        return new StatementSyntax.ExplainStatement(statement, analyze);
+        return new StatementSyntax.ExplainStatement(statement, analyze, asJson);
     }
 
     private StatementSyntax parsePrepare() {

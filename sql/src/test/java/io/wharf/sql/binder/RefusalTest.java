@@ -53,7 +53,6 @@ class RefusalTest {
             CREATE DATABASE d IS_TEMPLATE true | IS_TEMPLATE true
             SELECT * FROM t FOR UPDATE SKIP LOCKED | SKIP LOCKED
             SELECT * FROM (SELECT * FROM t FOR UPDATE) s | FOR UPDATE
-            SELECT * FROM t TABLESAMPLE SYSTEM (1) | TABLESAMPLE
             SELECT t FROM t | whole-row
             SELECT a AS x, a AS y FROM t GROUP BY x, ROLLUP (y) | two output names
             SELECT ARRAY[[1]] | multidimensional
