@@ -89,6 +89,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Captures of regular expressions](regex-captures.md)
 - [Catalog types and dependencies](system-catalog.md)
 - [Where owners and grants live](access-lists.md)
+- [Subscriptions](subscriptions.md)
 - [Row security](row-security.md)
 - [Sequences and dumps](sequences-and-dumps.md)
 

@@ -19,6 +19,7 @@ import io.wharf.engine.api.RunningStatement;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.session.AdministrativeSessions;
 import io.wharf.engine.session.NodeServices;
@@ -43,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** The SQL service of one compute node. It does not own the services that it is given. */
@@ -87,6 +89,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
                 new ConcurrentHashMap<>(),
+                new AtomicReference<>(),
                 timer);
         accessMigration = new AccessMigration(services.policies());
         snapshotAccount = MemoryPool.HEAP.openAccount(
@@ -158,6 +161,10 @@ public final class Engine implements SqlService, AutoCloseable {
     /** Supplies the rows of a system table whose content only the caller knows. */
     public void supplySystemTable(String tableName, Supplier<List<Map<String, Object>>> rowSupplier) {
         services.suppliedTables().put(tableName, rowSupplier);
+    }
+
+    public void setSubscriptionHandler(SubscriptionHandler handler) {
+        services.subscriptions().set(handler);
     }
 
     public List<RunningStatement> listRunningStatements() {

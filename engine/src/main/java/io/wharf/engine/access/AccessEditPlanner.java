@@ -111,8 +111,8 @@ final class AccessEditPlanner {
 
     private void createSchema(AccessEdit.CreateOwnedSchema edit) {
         Role owner = user.resolveOwnRole(edit.ownerName());
-        user.requirePrivilege(database, Privilege.CREATE);
         String name = Objects.requireNonNullElse(edit.schemaName(), owner.name());
+        checker.requireSchemaCreation(name);
         Command.ChangeSchema creation = Binder.bindCreateSchema(name, edit.ifNotExists(), environment);
         notices.addAll(creation.notices());
         if (creations.addAll(creation.changes())) {

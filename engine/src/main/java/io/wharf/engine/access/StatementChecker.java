@@ -17,6 +17,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.RelationUses;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -317,9 +318,7 @@ final class StatementChecker {
 
     private void checkChange(SchemaChange change, String commandTag) {
         switch (change) {
-            case SchemaChange.CreateSchema(String name) ->
-                principal.requirePrivilege(
-                        database, session.isTemporary(name) ? Privilege.TEMPORARY : Privilege.CREATE);
+            case SchemaChange.CreateSchema(String name) -> requireSchemaCreation(name);
             case SchemaChange.DropSchema(String name) -> requireSchemaOwnership(name);
             case SchemaChange.CreateRelation(RelationDefinition relation) -> requireCreation(relation.schemaName());
             case SchemaChange.AlterRelation(RelationDefinition altered) -> checkAlteration(altered, commandTag);
@@ -370,6 +369,13 @@ final class StatementChecker {
                 || !relation.schemaName().equals(altered.schemaName())) {
             requireSchemaPrivilege(principal, altered.schemaName(), Privilege.CREATE);
         }
+    }
+
+    void requireSchemaCreation(String name) {
+        if (name.equals(SystemCatalog.STATE_SCHEMA)) {
+            principal.requireSuperuser("create schema " + name);
+        }
+        principal.requirePrivilege(database, session.isTemporary(name) ? Privilege.TEMPORARY : Privilege.CREATE);
     }
 
     private void requireCreation(String schemaName) {

@@ -21,10 +21,12 @@ import io.wharf.engine.access.PolicyStore;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.RoleEditor;
 import io.wharf.engine.access.Securable;
+import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.SubscriptionCommand;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -49,6 +51,8 @@ final class ClusterCommands {
         return switch (command) {
             case Command.CreateDatabase create -> runCommand("CREATE DATABASE", () -> createDatabase(create));
             case Command.DropDatabase drop -> runCommand("DROP DATABASE", () -> dropDatabase(drop));
+            case SubscriptionCommand subscription ->
+                runCommand(subscription.getCommandTag(), () -> changeSubscription(subscription));
             case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
             case Command.SetHistoryRetention set -> runCommand("ALTER DATABASE", () -> setHistoryRetention(set));
             case AccessCommand.CreateRole create ->
@@ -151,6 +155,19 @@ final class ClusterCommands {
                 .policies()
                 .updatePolicy(policy -> policy.putAccessList(
                         database.key(), database.getAccessList(policy).withOwner(ownerId))));
+    }
+
+    private void changeSubscription(SubscriptionCommand command) {
+        Principal user = session.getAccess().getCurrentPrincipal();
+        user.requireSuperuser("change a subscription");
+        commitService.requireFeature(FormatFeature.SUBSCRIPTIONS);
+        SubscriptionHandler handler =
+                Objects.requireNonNull(session.services.subscriptions().get());
+        session.commitToSharedCatalog(() -> {
+            handler.executeCommand(command, session.getDatabaseName(), user.getRoleName(), session::sendNotice);
+            // The session's next statement must see the schema that the command may have created.
+            session.database.acquireSnapshot(true).close();
+        });
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {

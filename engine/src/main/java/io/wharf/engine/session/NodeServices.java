@@ -5,6 +5,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
+import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
@@ -13,7 +14,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all sessions of a node share. */
 public record NodeServices(
@@ -34,4 +37,5 @@ public record NodeServices(
         SessionCanceller canceller,
         StatementHistory history,
         Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
+        AtomicReference<@Nullable SubscriptionHandler> subscriptions,
         ScheduledExecutorService timer) {}

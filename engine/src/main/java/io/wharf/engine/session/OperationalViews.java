@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The rows of the system tables that describe running work, nodes, ownership and storage. */
@@ -40,6 +41,14 @@ final class OperationalViews {
                         .map(other -> describeSession(other, viewer))
                         .toList();
             case "wharf_statement_history" -> session.services.history().listRows(viewer);
+            case "pg_subscription", "pg_subscription_rel", "pg_stat_subscription", "pg_stat_subscription_stats" ->
+                Optional.ofNullable(session.services.subscriptions().get())
+                        .map(handler -> handler.listRows(
+                                tableName,
+                                session.getDatabaseName(),
+                                session.getVisibleCatalog(snapshot.getCatalog()),
+                                viewer.isSuperuser()))
+                        .orElse(List.of());
             case "wharf_commits" -> {
                 viewer.requireSuperuser("read " + tableName);
                 yield Cancellation.callCancellably(() -> LogViews.listCommits(session, snapshot));

@@ -15,6 +15,7 @@ import io.wharf.executor.QueryProfile;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.command.SubscriptionCommand;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +61,7 @@ final class UtilityExecutor {
                 case Command.CreateDatabase _ -> "CREATE DATABASE";
                 case Command.DropDatabase _ -> "DROP DATABASE";
                 case Command.DiscardAll _ -> "DISCARD ALL";
+                case SubscriptionCommand subscription -> subscription.getCommandTag();
                 case null, default -> irreversibleTag;
             };
         }

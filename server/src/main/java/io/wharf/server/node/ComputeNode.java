@@ -47,6 +47,7 @@ import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.console.ActivityRecorder;
 import io.wharf.server.console.ClusterSampler;
 import io.wharf.server.console.ConsoleHandler;
+import io.wharf.server.subscription.SubscriptionService;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -168,6 +169,8 @@ public record ComputeNode(
                 writeSplitter,
                 EngineOptions.createDefault(address.nodeId(), address.groupName(), cacheDirectory)));
 
+        engine.setSubscriptionHandler(
+                runtime.addService(new SubscriptionService(engine, catalog, commits, clusterStore.getKeyPrefix())));
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();

@@ -44,7 +44,7 @@ final class CreateBinder {
 
     Command.ChangeSchema bindCreateSchema(SchemaSyntax.CreateSchema create) {
         String name = create.name();
-        if (name.startsWith("pg_")) {
+        if (name.startsWith("pg_") && !name.equals(SystemCatalog.STATE_SCHEMA)) {
             throw new WharfException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"")
                     .withDetail("The prefix \"pg_\" is reserved for system schemas.");
         }

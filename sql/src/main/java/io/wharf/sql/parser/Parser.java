@@ -142,6 +142,10 @@ public final class Parser {
         if (tokens.peek().kind() != TokenKind.WORD) {
             return queries.parseQuery();
         }
+        Command subscription = new SubscriptionParser(tokens).parseCommand();
+        if (subscription != null) {
+            return new UtilityStatement(subscription);
+        }
         Command accessCommand = new AccessParser(tokens).parseAccessCommand();
         Command utility = accessCommand != null ? accessCommand : new SessionParser(tokens).parseUtility();
         if (utility != null) {

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 /** The definitions of {@code pg_catalog} and {@code information_schema}, which SQL resources declare. */
 public final class SystemCatalog {
     public static final String CATALOG_SCHEMA = "pg_catalog";
+    /** The schema of the ordinary tables in which Wharf keeps state of its own. Only a superuser can create it, and pg_dump skips it. */
+    public static final String STATE_SCHEMA = "pg_wharf";
+
     public static final String INFORMATION_SCHEMA = "information_schema";
     public static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
 

@@ -165,9 +165,17 @@ CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int, provider text
 CREATE TABLE pg_seclabel (objoid oid, classoid oid, objsubid int, provider text, label text);
 CREATE TABLE pg_shseclabel (objoid oid, classoid oid, provider text, label text);
 CREATE TABLE pg_subscription (
-    oid oid, subdbid oid, subname name, subowner oid, subenabled bool, subbinary bool, substream "char",
-    subtwophasestate "char", subdisableonerr bool, subpasswordrequired bool, subrunasowner bool, subfailover bool,
-    subconninfo text, subslotname name, subsynccommit text, subpublications text[], suborigin text);
+    oid oid, subdbid oid, subname name, subowner oid, subenabled bool, subbinary bool DEFAULT false, substream "char" DEFAULT 'f',
+    subtwophasestate "char" DEFAULT 'd', subdisableonerr bool, subpasswordrequired bool DEFAULT true,
+    subrunasowner bool DEFAULT false, subfailover bool DEFAULT false,
+    subconninfo text, subslotname name, subsynccommit text, subpublications text[], suborigin text DEFAULT 'any',
+    subskiplsn text DEFAULT '0/0');
+CREATE TABLE pg_subscription_rel (srsubid oid, srrelid oid, srsubstate "char", srsublsn text);
+CREATE TABLE pg_stat_subscription (
+    subid oid, subname name, worker_type text DEFAULT 'apply', pid int, leader_pid int, relid oid, received_lsn text,
+    last_msg_send_time timestamptz, last_msg_receipt_time timestamptz, latest_end_lsn text, latest_end_time timestamptz,
+    apply_lag interval, last_error text);
+CREATE TABLE pg_stat_subscription_stats (subid oid, subname name, apply_error_count bigint, sync_error_count bigint);
 CREATE TABLE pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
 CREATE TABLE pg_ts_config (oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid);
 CREATE TABLE pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text);

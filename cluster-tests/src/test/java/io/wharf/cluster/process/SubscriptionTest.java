@@ -1,0 +1,297 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.StringJoiner;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Subscriptions to a real PostgreSQL server. Each test has a database of its own on both sides. */
+class SubscriptionTest {
+    private static final String NODE_ID = "etl-0";
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+    private static final String COLUMNS =
+            "id int NOT NULL, amount numeric, large text, tags text[], document json, created timestamptz";
+
+    private static TestCluster cluster;
+    private static PostgresServer postgres;
+
+    private final String databaseName = "subscribed_" + DATABASE_COUNT.incrementAndGet();
+    private Connection source;
+    private Connection target;
+
+    @BeforeAll
+    static void startServers(@TempDir Path directory) throws IOException {
+        postgres = PostgresServer.start(
+                Path.of(Programs.getPostgresProgram("")), Map.of("wal_level", "logical", "fsync", "off"));
+        cluster = TestCluster.start(directory, "ingest", "etl");
+    }
+
+    @AfterAll
+    static void stopServers() throws IOException {
+        cluster.close();
+        postgres.close();
+    }
+
+    @BeforeEach
+    void createDatabases() throws SQLException {
+        try (Connection connection = postgres.connect("postgres")) {
+            TestCluster.executeSql(connection, "CREATE DATABASE " + databaseName);
+        }
+        cluster.executeSql("ingest-0", "CREATE DATABASE " + databaseName);
+        source = postgres.connect(databaseName);
+        target = cluster.openConnection(NODE_ID, databaseName);
+    }
+
+    @AfterEach
+    void closeConnections() throws SQLException {
+        source.close();
+        target.close();
+    }
+
+    @Test
+    void randomChangesApplyOnceThroughFailovers() throws Exception {
+        List<String> tableNames = List.of("keyed", "full_keyed", "keyless");
+        executeOnBoth(
+                "CREATE TABLE keyed (%1$s, PRIMARY KEY (id)); CREATE TABLE full_keyed (%1$s, PRIMARY KEY (id)); CREATE TABLE keyless (%1$s); CREATE TABLE ledger (amount int)"
+                        .formatted(COLUMNS));
+        TestCluster.executeSql(
+                source, "ALTER TABLE full_keyed REPLICA IDENTITY FULL; ALTER TABLE keyless REPLICA IDENTITY FULL");
+        for (String tableName : tableNames) {
+            TestCluster.executeSql(source, "ALTER TABLE %s ALTER large SET STORAGE EXTERNAL".formatted(tableName));
+        }
+        Random random = new Random(1);
+        AtomicBoolean stopped = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection writer = postgres.connect(databaseName)) {
+            Future<?> writes = executor.submit(() -> {
+                while (!stopped.get()) {
+                    TestCluster.executeSql(
+                            writer,
+                            IntStream.range(0, 1 + random.nextInt(12))
+                                    .mapToObj(_ -> generateChange(random, tableNames.get(random.nextInt(3))))
+                                    .collect(Collectors.joining(
+                                            "; ",
+                                            "INSERT INTO ledger VALUES (1); ",
+                                            "; INSERT INTO ledger VALUES (-1)")));
+                    Thread.sleep(5);
+                }
+                return null;
+            });
+            try {
+                createSubscription("ALL TABLES");
+                awaitProgress();
+                cluster.pauseNode("ingest-0");
+                awaitProgress();
+                cluster.resumeNode("ingest-0");
+                await().atMost(TIMEOUT)
+                        .until(() -> cluster.getOwnerNode(databaseName).equals("ingest-0"));
+                awaitProgress();
+                cluster.killNode("ingest-0");
+                awaitProgress();
+                cluster.startNode("ingest-0");
+            } finally {
+                stopped.set(true);
+            }
+            writes.get();
+        }
+        awaitSameRows("SELECT count(*) FROM ledger");
+        for (String tableName : tableNames) {
+            awaitSameRows(
+                    "SELECT id, amount::text, md5(large), tags::text, document::text, extract(epoch FROM created)::bigint FROM "
+                            + tableName);
+        }
+    }
+
+    private static String generateChange(Random random, String tableName) {
+        int id = random.nextInt(40);
+        int value = random.nextInt(3);
+        boolean hasKey = !tableName.equals("keyless");
+        String template = switch (random.nextInt(7)) {
+            case 0, 1 ->
+                "INSERT INTO %1$s VALUES (%2$d, round(1, %3$d), repeat('%3$d', 3000), ARRAY['a\"', NULL], '{ \"k\": 1}', '2024-01-01') ON CONFLICT DO NOTHING";
+            case 2 -> "UPDATE %s SET amount = amount + 1, tags = NULL WHERE id = %d";
+            case 3 -> "UPDATE %1$s SET large = nullif(repeat('é', 2000 * %3$d), '') WHERE id = %2$d";
+            case 4 ->
+                "UPDATE %1$s SET id = id + 1 WHERE id = %2$d"
+                        + (hasKey ? " AND NOT EXISTS (SELECT FROM %1$s WHERE id = %2$d + 1)" : "");
+            case 5 -> "DELETE FROM %1$s WHERE ctid = (SELECT min(ctid) FROM %1$s WHERE id = %2$d)";
+            default ->
+                random.nextInt(200) == 0
+                        ? "TRUNCATE %s"
+                        : "UPDATE %s SET created = created + interval '1 s' WHERE id / 8 = %d / 8";
+        };
+        return template.formatted(tableName, id, value);
+    }
+
+    /** Every snapshot has whole transactions, each of which adds 1 and -1. */
+    private void awaitProgress() throws SQLException {
+        long expectedCount = TestCluster.queryLong(source, "SELECT count(*) FROM ledger") + 100;
+        await().atMost(TIMEOUT).until(() -> {
+            assertThat(readRows(target, "SELECT coalesce(sum(amount), 0) FROM ledger"))
+                    .containsExactly("0");
+            return TestCluster.queryLong(target, "SELECT count(*) FROM ledger") >= expectedCount;
+        });
+    }
+
+    @Test
+    void followsFiltersRefreshesAndLargeTransactions() throws Exception {
+        TestCluster.executeSql(
+                source,
+                "CREATE TABLE \"Orders\" (id int PRIMARY KEY, note text, secret text); INSERT INTO \"Orders\" SELECT i, E'a\\tb', 'x' FROM generate_series(-5, 5) i");
+        TestCluster.executeSql(
+                target,
+                "CREATE TABLE \"Orders\" (note varchar(9), id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, loaded bool DEFAULT true)");
+        createSubscription("TABLE \"Orders\" (id, note) WHERE (id > 0)");
+        TestCluster.executeSql(
+                source,
+                "INSERT INTO \"Orders\" SELECT i, 'n' FROM generate_series(6, 150000) i; UPDATE \"Orders\" SET note = NULL WHERE id % 3 = 0; UPDATE \"Orders\" SET id = -id * 200000 WHERE id IN (-1, 1)");
+        String query = "SELECT count(*), count(note), sum(id), min(note) FROM \"Orders\" WHERE id > 0";
+        awaitSameRows(query);
+        assertThat(readRows(target, "SELECT id FROM \"Orders\" WHERE id <= 0 OR loaded IS NOT TRUE"))
+                .isEmpty();
+
+        alterSubscription("DISABLE");
+        executeOnBoth("CREATE TABLE later (id int)");
+        TestCluster.executeSql(source, "ALTER PUBLICATION changes ADD TABLE later");
+        TestCluster.executeSql(source, "INSERT INTO later VALUES (1); DELETE FROM \"Orders\" WHERE id = 2");
+        alterSubscription("REFRESH PUBLICATION");
+        assertThat(readRows(target, "SELECT srrelid::regclass::text, srsubstate FROM pg_subscription_rel"))
+                .containsExactly("\"Orders\"|r", "later|d");
+        assertThat(readRows(target, "SELECT id FROM \"Orders\" WHERE id = 2")).hasSize(1);
+        alterSubscription("ENABLE");
+        TestCluster.executeSql(source, "INSERT INTO later VALUES (2)");
+        awaitSameRows(query);
+        awaitSameRows("TABLE later");
+
+        String position = readRows(source, "SELECT pg_logical_emit_message(true, 'unpublished', '')")
+                .getFirst();
+        await().atMost(TIMEOUT)
+                .until(() -> !readRows(
+                                source,
+                                "SELECT FROM pg_replication_slots WHERE database = current_database() AND confirmed_flush_lsn >= '%s'"
+                                        .formatted(position))
+                        .isEmpty());
+        assertThat(cluster.runClient(NODE_ID, "", "pg_dump", "--schema-only", databaseName)
+                        .getCheckedOutput())
+                .contains("CREATE SUBSCRIPTION")
+                .doesNotContain("pg_wharf");
+        TestCluster.executeSql(target, "DROP SUBSCRIPTION " + databaseName);
+        assertThat(readRows(source, "SELECT FROM pg_replication_slots WHERE database = current_database()"))
+                .isEmpty();
+        assertThat(readRows(target, "TABLE pg_subscription")).isEmpty();
+    }
+
+    @Test
+    void stopsWithTheCauseOfAMismatchOrAGap() throws Exception {
+        TestCluster.executeSql(source, "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (0)");
+        assertThatThrownBy(() -> createSubscription("TABLE items"))
+                .hasMessageContaining("\"public.items\" does not exist");
+        TestCluster.executeSql(target, "CREATE TABLE items (id int PRIMARY KEY)");
+        createSubscription("TABLE items");
+        awaitSameRows("TABLE items");
+        TestCluster.executeSql(
+                source,
+                "INSERT INTO items VALUES (1); ALTER TABLE items ADD weight int; INSERT INTO items VALUES (2, 5)");
+        awaitError("\"weight\" does not exist");
+        assertThat(readRows(target, "TABLE items")).containsExactly("0");
+        TestCluster.executeSql(target, "ALTER TABLE items ADD weight int");
+        awaitSameRows("TABLE items");
+        assertThat(readRows(target, "SELECT last_error FROM pg_stat_subscription"))
+                .containsExactly("null");
+
+        TestCluster.executeSql(source, "ALTER TABLE items RENAME TO renamed; INSERT INTO renamed VALUES (3)");
+        awaitError("is named");
+        alterSubscription("DISABLE");
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> !readRows(
+                                source, "SELECT pg_replication_slot_advance(current_database(), pg_current_wal_lsn())")
+                        .isEmpty());
+        alterSubscription("ENABLE");
+        awaitError("are not applied");
+
+        cluster.executeSql(
+                NODE_ID, "CREATE ROLE reader; GRANT CREATE ON DATABASE %s TO reader".formatted(databaseName));
+        TestCluster.executeSql(target, "SET ROLE reader");
+        assertThat(readRows(target, "SELECT subconninfo FROM pg_subscription")).containsExactly("null");
+        assertThatThrownBy(() -> alterSubscription("DISABLE")).hasMessageContaining("permission denied");
+        assertThatThrownBy(() -> readRows(target, "TABLE pg_wharf.subscriptions"))
+                .hasMessageContaining("permission denied");
+    }
+
+    private void createSubscription(String tables) throws SQLException {
+        TestCluster.executeSql(source, "DROP PUBLICATION IF EXISTS changes; CREATE PUBLICATION changes FOR " + tables);
+        TestCluster.executeSql(
+                target,
+                "CREATE SUBSCRIPTION %1$s CONNECTION 'host=127.0.0.1 port=%2$d dbname=%1$s user=%3$s password=''%4$s'' ' PUBLICATION changes"
+                        .formatted(databaseName, postgres.getPort(), PostgresServer.USER, postgres.getPassword()));
+    }
+
+    private void alterSubscription(String action) throws SQLException {
+        TestCluster.executeSql(target, "ALTER SUBSCRIPTION " + databaseName + " " + action);
+    }
+
+    private void executeOnBoth(String sql) throws SQLException {
+        TestCluster.executeSql(source, sql);
+        TestCluster.executeSql(target, sql);
+    }
+
+    private void awaitError(String text) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readRows(target, "SELECT last_error FROM pg_stat_subscription")
+                                .getFirst())
+                        .contains(text));
+    }
+
+    private void awaitSameRows(String query) throws SQLException {
+        List<String> expectedRows = readRows(source, query);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readRows(target, query))
+                        .as("%s", readRows(target, "SELECT last_error FROM pg_stat_subscription"))
+                        .isEqualTo(expectedRows));
+    }
+
+    private static List<String> readRows(Connection connection, String query) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(query)) {
+            while (result.next()) {
+                StringJoiner row = new StringJoiner("|");
+                for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
+                    row.add(result.getString(number));
+                }
+                rows.add(row.toString());
+            }
+        }
+        return rows.stream().sorted().toList();
+    }
+}

@@ -1,0 +1,128 @@
+package io.wharf.server.subscription;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes version 1 of the protocol of pgoutput. Values stay in text format. */
+final class ChangeDecoder {
+    /** Stands for a large value that an update did not change, and the publisher did not send. No text has a zero byte. */
+    static final String UNCHANGED = "\0";
+
+    private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
+
+    /** {@code keyIndexes} is empty unless a unique key identifies the rows, as opposed to all columns or none. */
+    record Relation(int oid, TableName name, List<String> columnNames, List<Integer> keyIndexes) {}
+
+    sealed interface Message {}
+
+    record Begin(long commitPosition) implements Message {}
+
+    record Commit(long endPosition, long timeMicros) implements Message {}
+
+    /** An insert has no {@code oldRow}, and a delete no {@code newRow}. In {@code oldRow}, only the identifying columns have their values. */
+    record RowChange(
+            Relation relation,
+            @Nullable List<@Nullable String> oldRow,
+            @Nullable List<@Nullable String> newRow) implements Message {}
+
+    record Truncation(List<Relation> relations) implements Message {}
+
+    private final Map<Integer, Relation> relationsByOid = new HashMap<>();
+
+    /** Returns null for a message that only describes later ones. */
+    @Nullable
+    Message decodeMessage(ByteBuffer input) {
+        char type = (char) input.get();
+        switch (type) {
+            case 'B' -> {
+                return new Begin(input.getLong());
+            }
+            case 'C' -> {
+                input.position(input.position() + 1 + Long.BYTES);
+                return new Commit(input.getLong(), input.getLong() + POSTGRES_EPOCH_MICROS);
+            }
+            case 'I', 'U', 'D' -> {
+                Relation relation = readRelation(input);
+                List<@Nullable String> firstRow = readRow(input);
+                return new RowChange(
+                        relation,
+                        type == 'I' ? null : firstRow,
+                        type == 'D' ? null : input.hasRemaining() ? readRow(input) : firstRow);
+            }
+            case 'T' -> {
+                int tableCount = input.getInt();
+                input.get();
+                return new Truncation(IntStream.range(0, tableCount)
+                        .mapToObj(_ -> readRelation(input))
+                        .toList());
+            }
+            case 'R' -> {
+                Relation relation = readDefinition(input);
+                relationsByOid.put(relation.oid(), relation);
+            }
+            case 'Y', 'O' -> {}
+            default ->
+                throw new WharfException(SqlState.PROTOCOL_VIOLATION, "unexpected replication message type " + type);
+        }
+        return null;
+    }
+
+    private Relation readRelation(ByteBuffer input) {
+        return Objects.requireNonNull(relationsByOid.get(input.getInt()));
+    }
+
+    private static Relation readDefinition(ByteBuffer input) {
+        int oid = input.getInt();
+        TableName name = new TableName(readName(input), readName(input));
+        boolean hasFullIdentity = input.get() == 'f';
+        List<String> columnNames = new ArrayList<>();
+        List<Integer> keyIndexes = new ArrayList<>();
+        for (int columnCount = input.getShort(); columnNames.size() < columnCount; ) {
+            if ((input.get() & 1) != 0 && !hasFullIdentity) {
+                keyIndexes.add(columnNames.size());
+            }
+            columnNames.add(readName(input));
+            input.position(input.position() + 2 * Integer.BYTES);
+        }
+        return new Relation(oid, name, columnNames, keyIndexes);
+    }
+
+    private static List<@Nullable String> readRow(ByteBuffer input) {
+        input.get();
+        @Nullable String[] values = new String[input.getShort()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = switch (input.get()) {
+                case 'n' -> null;
+                case 'u' -> UNCHANGED;
+                default -> readText(input, input.getInt());
+            };
+        }
+        return Arrays.asList(values);
+    }
+
+    private static String readName(ByteBuffer input) {
+        int length = 0;
+        while (input.get(input.position() + length) != 0) {
+            length++;
+        }
+        String name = readText(input, length);
+        input.get();
+        return name;
+    }
+
+    private static String readText(ByteBuffer input, int length) {
+        String text = new String(input.array(), input.arrayOffset() + input.position(), length, StandardCharsets.UTF_8);
+        input.position(input.position() + length);
+        return text;
+    }
+}

@@ -1,0 +1,262 @@
+package io.wharf.server.subscription;
+
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.SqlType;
+import io.wharf.data.format.TextFormat;
+import io.wharf.sql.command.SubscriptionCommand;
+import java.sql.SQLException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Executes one CREATE, ALTER or DROP SUBSCRIPTION. */
+final class SubscriptionCommands {
+    /** They tune how PostgreSQL transfers and stores changes, and so have no effect here. */
+    private static final Set<String> IGNORED_OPTIONS =
+            Set.of("binary", "streaming", "synchronous_commit", "password_required");
+
+    private static final Map<String, String> FIXED_OPTIONS =
+            Map.of("two_phase", "false|off", "failover", "false|off", "run_as_owner", "false|off", "origin", "any");
+    private static final int MAX_ATTEMPT_COUNT = 50;
+
+    private final SubscriptionCommand command;
+    private final LocalSession session;
+    private final SubscriptionStore store;
+    private final String clusterId;
+    private final Map<String, String> options = new TreeMap<>();
+    private final boolean connects;
+    private final boolean copiesData;
+
+    SubscriptionCommands(SubscriptionCommand command, LocalSession session, String clusterId) {
+        this.command = command;
+        this.session = session;
+        this.store = new SubscriptionStore(session);
+        this.clusterId = clusterId;
+        command.options().forEach(this::addOption);
+        this.connects = !Objects.equals(
+                options.remove(command.action() == SubscriptionCommand.Action.CREATE ? "connect" : "refresh"), "false");
+        this.copiesData = !Objects.equals(options.remove("copy_data"), "false");
+    }
+
+    static WharfException translateError(SQLException error) {
+        SqlState state = Arrays.stream(SqlState.values())
+                .filter(known ->
+                        known.getCode().startsWith("42") && known.getCode().equals(error.getSQLState()))
+                .findAny()
+                .orElse(SqlState.CONNECTION_FAILURE);
+        return new WharfException(state, "the request to the publisher failed: " + error.getMessage(), error);
+    }
+
+    private void addOption(String name, String value) {
+        switch (name) {
+            case "connect", "refresh", "create_slot", "enabled", "copy_data", "disable_on_error" ->
+                options.put(name, String.valueOf(TextFormat.parseValue(value, SqlType.BOOLEAN, ZoneOffset.UTC)));
+            case "slot_name" -> options.put(name, value);
+            default -> {
+                if (FIXED_OPTIONS.containsKey(name) && !value.matches(FIXED_OPTIONS.get(name))) {
+                    throw WharfException.createUnsupported("the subscription parameter %s = %s".formatted(name, value));
+                } else if (!FIXED_OPTIONS.containsKey(name) && !IGNORED_OPTIONS.contains(name)) {
+                    throw new WharfException(
+                            SqlState.SYNTAX_ERROR, "unrecognized subscription parameter: \"%s\"".formatted(name));
+                }
+            }
+        }
+    }
+
+    void executeCommand(String userName, Consumer<String> notices) throws SQLException {
+        boolean creates = command.action() == SubscriptionCommand.Action.CREATE;
+        List<SubscriptionStore.Entry> entries = store.hasTables() ? store.listEntries() : List.of();
+        Map<String, SubscriptionStore.Entry> entriesByName =
+                Maps.uniqueIndex(entries, entry -> entry.definition().name());
+        String newName = creates ? command.name() : selectArgument(SubscriptionCommand.Action.RENAME, "");
+        SubscriptionStore.Entry entry = entriesByName.get(command.name());
+        if (entriesByName.containsKey(newName)) {
+            throw new WharfException(
+                    SqlState.DUPLICATE_OBJECT, "subscription \"%s\" already exists".formatted(newName));
+        } else if (creates) {
+            createSubscription(userName, notices);
+        } else if (entry == null && command.action() == SubscriptionCommand.Action.DROP_IF_EXISTS) {
+            notices.accept("subscription \"%s\" does not exist, skipping".formatted(command.name()));
+        } else if (entry == null) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT, "subscription \"%s\" does not exist".formatted(command.name()));
+        } else if (command.action() == SubscriptionCommand.Action.DROP
+                || command.action() == SubscriptionCommand.Action.DROP_IF_EXISTS) {
+            dropSubscription(entry);
+        } else {
+            Subscription altered = alterDefinition(entry.definition());
+            commitChange(() -> store.replaceDefinition(entry, altered));
+        }
+    }
+
+    private void createSubscription(String userName, Consumer<String> notices) throws SQLException {
+        if (!connects
+                && (Boolean.parseBoolean(options.get("enabled")) || Boolean.parseBoolean(options.get("create_slot")))) {
+            throw new WharfException(
+                    SqlState.SYNTAX_ERROR, "connect = false excludes enabled = true and create_slot = true");
+        }
+        boolean createsSlot = !Objects.equals(options.remove("create_slot"), "false")
+                && !Subscription.NO_SLOT.equals(options.get("slot_name"));
+        Subscription subscription = checkDefinition(new Subscription(
+                        command.name(),
+                        userName,
+                        command.argument(),
+                        command.publicationNames(),
+                        clusterId,
+                        Map.of("enabled", Boolean.toString(connects), "slot_name", command.name()),
+                        List.of())
+                .withOptions(options));
+        store.createTables();
+        if (!connects) {
+            commitChange(() -> store.addSubscription(subscription, 0));
+            notices.accept("the subscription has no tables until ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
+            return;
+        }
+        try (Publisher publisher = new Publisher(subscription)) {
+            Subscription refreshed = refreshTables(subscription, publisher);
+            long position = createsSlot ? publisher.createSlot() : 0;
+            try {
+                commitChange(() -> store.addSubscription(refreshed, position));
+            } catch (WharfException error) {
+                if (createsSlot && error.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                    publisher.dropSlot();
+                }
+                throw error;
+            }
+        }
+    }
+
+    /** The slot goes first, because a slot without a subscription would keep the publisher's log forever. */
+    private void dropSubscription(SubscriptionStore.Entry entry) {
+        if (!entry.definition().getSlotName().equals(Subscription.NO_SLOT)
+                && entry.definition().clusterId().equals(clusterId)) {
+            try (Publisher publisher = new Publisher(entry.definition())) {
+                commitChange(() ->
+                        store.replaceDefinition(entry, entry.definition().withOptions(Map.of("enabled", "false"))));
+                dropSlot(publisher, entry.id());
+            } catch (SQLException error) {
+                throw translateError(error)
+                        .withHint(
+                                "To keep the slot, run ALTER SUBSCRIPTION ... DISABLE and SET (slot_name = NONE) first.");
+            }
+        }
+        commitChange(() -> store.removeSubscription(entry.id()));
+    }
+
+    /** A worker can connect again until its node has seen that the subscription is disabled. */
+    private static void dropSlot(Publisher publisher, long id) throws SQLException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                publisher.releaseSlot(id);
+                publisher.dropSlot();
+                return;
+            } catch (SQLException error) {
+                if (!SqlState.OBJECT_IN_USE.getCode().equals(error.getSQLState())
+                        || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw error;
+                }
+            }
+        }
+    }
+
+    private Subscription alterDefinition(Subscription old) throws SQLException {
+        Set<String> publicationNames = new LinkedHashSet<>(
+                command.action() == SubscriptionCommand.Action.SET_PUBLICATION ? List.of() : old.publicationNames());
+        if (command.action() != SubscriptionCommand.Action.DROP_PUBLICATION) {
+            publicationNames.addAll(command.publicationNames());
+        } else if (!command.publicationNames().stream().allMatch(publicationNames::remove)
+                || publicationNames.isEmpty()) {
+            throw new WharfException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "the subscription must have the dropped publications and one more, but has "
+                            + old.publicationNames());
+        }
+        Subscription altered = checkDefinition(new Subscription(
+                        selectArgument(SubscriptionCommand.Action.RENAME, old.name()),
+                        selectArgument(SubscriptionCommand.Action.SET_OWNER, old.ownerName()),
+                        selectArgument(SubscriptionCommand.Action.SET_CONNECTION, old.connection()),
+                        List.copyOf(publicationNames),
+                        Boolean.parseBoolean(options.get("enabled")) ? clusterId : old.clusterId(),
+                        old.options(),
+                        old.tables())
+                .withOptions(options));
+        if (!connects
+                || (command.action() != SubscriptionCommand.Action.REFRESH_PUBLICATION
+                        && command.publicationNames().isEmpty())) {
+            return altered;
+        }
+        try (Publisher publisher = new Publisher(altered)) {
+            return refreshTables(altered, publisher);
+        }
+    }
+
+    private String selectArgument(SubscriptionCommand.Action action, String otherwise) {
+        return command.action() == action ? command.argument() : otherwise;
+    }
+
+    @CanIgnoreReturnValue
+    private Subscription checkDefinition(Subscription subscription) throws SQLException {
+        var _ = ConnectionStrings.createDataSource(subscription.connection());
+        if (!subscription.getSlotName().matches("[a-z0-9_]{1,63}")) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "slot_name may have only lower-case letters, digits and underscores, but is \"%s\""
+                            .formatted(subscription.getSlotName()));
+        } else if (subscription.hasOption("enabled")
+                && subscription.getSlotName().equals(Subscription.NO_SLOT)) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "an enabled subscription needs a slot_name");
+        } else if (command.action() == SubscriptionCommand.Action.SET_OWNER
+                && session.executeSql(
+                                "SELECT 1 FROM pg_roles WHERE rolname = $1::text AND rolsuper", command.argument())
+                        .isEmpty()) {
+            throw new WharfException(
+                    SqlState.INSUFFICIENT_PRIVILEGE, "the owner of a subscription must be a superuser");
+        }
+        return subscription;
+    }
+
+    private Subscription refreshTables(Subscription subscription, Publisher publisher) throws SQLException {
+        Map<TableName, Subscription.Table> oldTables =
+                Maps.uniqueIndex(subscription.tables(), Subscription.Table::name);
+        List<Subscription.Table> tables = new ArrayList<>();
+        publisher.listTables().forEach((name, table) -> {
+            var _ = session.describeColumns(name, table.columnNames());
+            tables.add(new Subscription.Table(
+                    name,
+                    table.oid(),
+                    Optional.ofNullable(oldTables.get(name))
+                            .map(Subscription.Table::copyPosition)
+                            .orElse(copiesData ? Subscription.UNCOPIED : 0)));
+        });
+        return subscription.withTables(tables);
+    }
+
+    /** Each batch of the subscription's worker changes the same row as {@code change}. */
+    private void commitChange(Runnable change) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            session.executeSql("ROLLBACK");
+            try {
+                session.executeSql("BEGIN");
+                change.run();
+                session.executeSql("COMMIT");
+                return;
+            } catch (WharfException error) {
+                if (error.getSqlState() != SqlState.SERIALIZATION_FAILURE || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw error;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.wharf.server.subscription;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.format.JsonText;
+import io.wharf.sql.system.SystemCatalog;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The subscriptions of one database. They are rows of ordinary tables, so that a position commits with the rows that it stands for. */
+record SubscriptionStore(LocalSession session) {
+    private static final ObjectMapper MAPPER = new ObjectMapper()
+            .setVisibility(PropertyAccessor.GETTER, JsonAutoDetect.Visibility.NONE)
+            .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY);
+
+    /** {@code revision} changes with each change of the definition. */
+    record Entry(long id, long revision, Subscription definition) {}
+
+    /** Every transaction that commits before {@code position} is applied. The times are those of the last batch, or 0. */
+    record Progress(
+            long position,
+            long sourceMicros,
+            long applyMicros,
+            String lastError,
+            long applyErrorCount,
+            long copyErrorCount) {}
+
+    static Optional<RelationDefinition> findDefinitionTable(SchemaCatalog catalog) {
+        return catalog.findRelation(SystemCatalog.STATE_SCHEMA, "subscriptions");
+    }
+
+    boolean hasTables() {
+        return Objects.equals(
+                session.executeSql("SELECT to_regclass('pg_wharf.subscriptions') IS NOT NULL")
+                        .getFirst()
+                        .getFirst(),
+                true);
+    }
+
+    void createTables() {
+        session.executeSql("BEGIN");
+        session.executeSql("CREATE SCHEMA IF NOT EXISTS pg_wharf");
+        session.executeSql(
+                "CREATE TABLE IF NOT EXISTS pg_wharf.subscriptions (name text PRIMARY KEY, id bigint, revision bigint, definition text)");
+        session.executeSql("""
+                CREATE TABLE IF NOT EXISTS pg_wharf.subscription_progress (
+                    id bigint PRIMARY KEY, revision bigint, position bigint, source_micros bigint, apply_micros bigint,
+                    last_error text, apply_error_count bigint, copy_error_count bigint)""");
+        session.executeSql("COMMIT");
+    }
+
+    List<Entry> listEntries() {
+        return session.executeSql("SELECT id, revision, definition FROM pg_wharf.subscriptions ORDER BY name").stream()
+                .map(row -> new Entry(getLong(row, 0), getLong(row, 1), decodeDefinition(String.valueOf(row.get(2)))))
+                .toList();
+    }
+
+    Optional<Progress> findProgress(long id) {
+        return session.executeSql("SELECT * FROM pg_wharf.subscription_progress WHERE id = $1", id).stream()
+                .map(row -> new Progress(
+                        getLong(row, 2),
+                        getLong(row, 3),
+                        getLong(row, 4),
+                        String.valueOf(row.get(5)),
+                        getLong(row, 6),
+                        getLong(row, 7)))
+                .findAny();
+    }
+
+    /** Like the other changes of definitions, it needs a transaction block. */
+    void addSubscription(Subscription definition, long position) {
+        long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+        session.executeSql(
+                "INSERT INTO pg_wharf.subscriptions VALUES ($1::text, $2::bigint, 0, $3::text)",
+                definition.name(),
+                id,
+                encodeDefinition(definition));
+        session.executeSql(
+                "INSERT INTO pg_wharf.subscription_progress VALUES ($1::bigint, 0, $2::bigint, 0, 0, '', 0, 0)",
+                id,
+                position);
+    }
+
+    /** It also changes the row of the progress, and so conflicts with a worker of the old definition. */
+    @CanIgnoreReturnValue
+    Entry replaceDefinition(Entry entry, Subscription definition) {
+        requireRow(session.executeSql(
+                "UPDATE pg_wharf.subscription_progress SET revision = revision + 1 WHERE id = $1 AND revision = $2 RETURNING id",
+                entry.id(),
+                entry.revision()));
+        session.executeSql(
+                "UPDATE pg_wharf.subscriptions SET revision = revision + 1, name = $2, definition = $3 WHERE id = $1",
+                entry.id(),
+                definition.name(),
+                encodeDefinition(definition));
+        return new Entry(entry.id(), entry.revision() + 1, definition);
+    }
+
+    void removeSubscription(long id) {
+        session.executeSql("DELETE FROM pg_wharf.subscription_progress WHERE id = $1", id);
+        session.executeSql("DELETE FROM pg_wharf.subscriptions WHERE id = $1", id);
+    }
+
+    /** A compare-and-swap, so that of two workers that apply the same transactions, only one commits. */
+    void advancePosition(Entry entry, long oldPosition, long newPosition, long sourceMicros) {
+        requireRow(session.executeSql(
+                """
+                UPDATE pg_wharf.subscription_progress SET position = $4, source_micros = $5, apply_micros = $6, last_error = ''
+                WHERE id = $1 AND revision = $2 AND position = $3 RETURNING id""", entry.id(), entry.revision(), oldPosition, newPosition, sourceMicros, readClockMicros()));
+    }
+
+    void recordError(Entry entry, String message) {
+        long copyErrorCount = entry.definition().listUncopiedTables().isEmpty() ? 0 : 1;
+        session.executeSql("""
+                UPDATE pg_wharf.subscription_progress
+                SET last_error = $3, apply_error_count = apply_error_count + 1 - $4, copy_error_count = copy_error_count + $4
+                WHERE id = $1 AND revision = $2""", entry.id(), entry.revision(), message, copyErrorCount);
+    }
+
+    static long readClockMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    private static void requireRow(List<?> rows) {
+        if (rows.isEmpty()) {
+            throw new WharfException(SqlState.SERIALIZATION_FAILURE, "the subscription was changed concurrently");
+        }
+    }
+
+    private static long getLong(List<@Nullable Object> row, int index) {
+        return (Long) Objects.requireNonNull(row.get(index));
+    }
+
+    private static String encodeDefinition(Subscription definition) {
+        return MAPPER.valueToTree(definition).toString();
+    }
+
+    private static Subscription decodeDefinition(String json) {
+        return MAPPER.convertValue(JsonText.parseJson(json), Subscription.class);
+    }
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.subscription;
+
+import org.jspecify.annotations.NullMarked;
