@@ -55,3 +55,6 @@ SELECT a.attribute_id, id, share FROM attributes a FULL JOIN (SELECT id, coalesc
 -- FILTER, and the conditions of a correlated subquery.
 SELECT sum(amount) FILTER (WHERE id % 2 = 0), count(*) FROM typed;
 SELECT count(*) FROM typed t WHERE id < 100 AND (SELECT count(*) FROM attributes a WHERE a.attribute_id + 0 = t.attribute_id AND is_number AND a.attribute_id + 0 < amount) > 0;
+-- A copy of a condition below a join reads no column that only a branch reads.
+SELECT id, total FROM (SELECT v.* FROM derived v JOIN attributes a ON a.attribute_id = v.attribute_id AND a.bound < 12) v WHERE CASE WHEN id::text::int % 2 = 0 THEN (ratio::text || '0')::int > 20 END;
+SELECT id, amount FROM (SELECT l.* FROM typed v, LATERAL (SELECT v.id, (v.ratio::text || '0')::int % 99 AS amount) l) v WHERE CASE WHEN id::text::int % 2 = 0 THEN amount > 20 END;

@@ -53,11 +53,13 @@ record PredicatePlacement(SymbolUsage usage) {
             } else if (!Speculation.isSupported(condition)) {
                 return Expressions.TRUE;
             }
+            // A column that only a branch reads may have a deferred definition that fails for the other rows.
+            Set<Symbol> symbols = SymbolUsage.findUnconditionalReads(condition);
             Speculation speculation = new Speculation();
             return Expressions.createCase(
                     speculation.speculateValue(condition),
                     Expressions.TRUE,
-                    speculation.testFailure(Expressions.getReferencedSymbols(condition)));
+                    speculation.testFailure(symbols.isEmpty() ? Expressions.getReferencedSymbols(condition) : symbols));
         }
     }
 
