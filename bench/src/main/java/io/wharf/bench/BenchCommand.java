@@ -4,6 +4,7 @@ import io.wharf.bench.faults.FaultsCommand;
 import io.wharf.bench.mixed.MixedCommand;
 import io.wharf.bench.mixed.ReadsCommand;
 import io.wharf.bench.overload.OverloadCommand;
+import io.wharf.bench.tpcds.TpcdsCommand;
 import io.wharf.bench.tpch.TpchCommand;
 import io.wharf.bench.writes.CommitsCommand;
 import io.wharf.bench.writes.CopyCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
             CommitsCommand.class,
             CopyCommand.class,
             TpchCommand.class,
+            TpcdsCommand.class,
             OverloadCommand.class,
             FaultsCommand.class
         })

@@ -44,7 +44,7 @@ public final class DuckDbPeer implements AutoCloseable {
         return Clock.getSecondsSince(startTime);
     }
 
-    /** Appends blocks of rows in the text format of COPY, without escapes, to {@code table}. */
+    /** Appends blocks of rows in the text format of COPY, with no escape but that of NULL, to {@code table}. */
     public synchronized void copyRows(String table, List<byte[]> blocks) throws SQLException {
         try (OutputStream output = Files.newOutputStream(directory.resolve("rows.tsv"))) {
             for (byte[] block : blocks) {
@@ -54,7 +54,16 @@ public final class DuckDbPeer implements AutoCloseable {
             throw new SQLException(exception);
         }
         executeStatement("COPY " + table + " FROM " + quoteFile("rows.tsv")
-                + " (FORMAT csv, DELIMITER '\t', HEADER false, AUTO_DETECT false)");
+                + " (FORMAT csv, DELIMITER '\t', NULLSTR '\\N', HEADER false, AUTO_DETECT false)");
+    }
+
+    /** Replaces {@code table} by {@code view}, which reads a Parquet file with Wharf's encoding. */
+    public void convertToParquet(String table, String view) throws SQLException {
+        String file = quoteFile(view + ".parquet");
+        executeStatement("COPY " + table + " TO " + file
+                + " (FORMAT parquet, PARQUET_VERSION v2, COMPRESSION zstd, COMPRESSION_LEVEL 1)");
+        executeStatement("DROP TABLE " + table + "; CREATE VIEW " + view + " AS FROM read_parquet(" + file + ")");
+        executeStatement("SET parquet_metadata_cache = true");
     }
 
     @Override

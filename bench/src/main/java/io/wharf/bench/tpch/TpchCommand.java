@@ -7,6 +7,7 @@ import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.DuckDbPeer;
 import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.QueryAnswer;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.WorkloadCommand;
 import java.io.IOException;
@@ -108,11 +109,12 @@ public final class TpchCommand extends WorkloadCommand {
         double[] duckDbSeconds = new double[repetitionCount + 1];
         for (int repetition = 0; repetition <= repetitionCount; repetition++) {
             long startTime = Clock.getNanos();
-            TpchAnswer expected = TpchAnswer.runQuery(duckDb.getConnection(), sql);
+            QueryAnswer expected = QueryAnswer.runQuery(duckDb.getConnection(), sql);
             duckDbSeconds[repetition] = Clock.getSecondsSince(startTime);
             for (int index = 0; index < clients.size(); index++) {
                 startTime = Clock.getNanos();
-                TpchAnswer actual = clients.get(index).sendRequest(connection -> TpchAnswer.runQuery(connection, sql));
+                QueryAnswer actual =
+                        clients.get(index).sendRequest(connection -> QueryAnswer.runQuery(connection, sql));
                 seconds[index][repetition] = Clock.getSecondsSince(startTime);
                 run.findings().reportAnswer(name, actual.findDifference(expected));
             }

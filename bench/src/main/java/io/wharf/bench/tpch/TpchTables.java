@@ -73,12 +73,9 @@ final class TpchTables {
                     }
                 }
             });
-            String file = duckDb.quoteFile(name + ".parquet");
-            duckDb.executeStatement("COPY staging TO " + file
-                    + " (FORMAT parquet, PARQUET_VERSION v2, COMPRESSION zstd, COMPRESSION_LEVEL 1);"
-                    + "DROP TABLE staging; CREATE VIEW " + name + " AS FROM read_parquet(" + file + ")");
+            duckDb.convertToParquet("staging", name);
         }
-        duckDb.executeStatement("SET parquet_metadata_cache = true");
+
         if (run.target().isPostgres()) {
             clients.getFirst().executeStatements(POSTGRES_STATEMENTS.toArray(String[]::new));
         }

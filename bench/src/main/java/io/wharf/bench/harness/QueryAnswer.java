@@ -1,4 +1,4 @@
-package io.wharf.bench.tpch;
+package io.wharf.bench.harness;
 
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a query, in a canonical order, because the queries' ORDER BY clauses leave ties. */
-record TpchAnswer(List<List<Object>> rows) {
+public record QueryAnswer(List<List<Object>> rows) {
     private static final double RELATIVE_TOLERANCE = 1e-9;
 
-    static TpchAnswer runQuery(Connection connection, String sql) throws SQLException {
+    public static QueryAnswer runQuery(Connection connection, String sql) throws SQLException {
         List<List<Object>> rows = new ArrayList<>();
         try (Statement statement = connection.createStatement();
                 ResultSet resultSet = statement.executeQuery(sql)) {
@@ -33,12 +33,11 @@ record TpchAnswer(List<List<Object>> rows) {
                 rows.add(row);
             }
         }
-        return new TpchAnswer(rows);
+        return new QueryAnswer(rows);
     }
 
     /** Returns the first difference from {@code expected}, or null. Only a floating-point expected value may differ at all. */
-    @Nullable
-    String findDifference(TpchAnswer expected) {
+    public @Nullable String findDifference(QueryAnswer expected) {
         if (rows.size() != expected.rows.size()) {
             return "expected " + expected.rows.size() + " rows, but got " + rows.size();
         }

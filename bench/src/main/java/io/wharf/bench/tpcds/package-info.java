@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.bench.tpcds;
+
+import org.jspecify.annotations.NullMarked;
