@@ -49,7 +49,7 @@ final class TestWriteGroup {
     WriteSplitter startWorkers(QueryExecutor executor, TableStorage storage, RpcTransport transport) {
         List<ScanPeer> peers = new ArrayList<>();
         for (int index = 0; index < WORKER_COUNT; index++) {
-            ScanWorker worker = new ScanWorker(executor, storage, GROUP_NAME);
+            ScanWorker worker = new ScanWorker(storage, GROUP_NAME);
             RpcServer server = transport.createServer();
             worker.registerHandlers(server);
             new WriteWorker(worker, observeQueries(executor, index == 0), storage).registerHandler(server);
@@ -57,11 +57,10 @@ final class TestWriteGroup {
             peers.add(new ScanPeer("worker-" + index, address.getAddress().getHostAddress(), address.getPort()));
         }
         return new DistributedWriter(
-                new WriteWorker(new ScanWorker(executor, storage, GROUP_NAME), executor, storage),
+                new WriteWorker(new ScanWorker(storage, GROUP_NAME), executor, storage),
                 () -> peers,
                 transport,
-                new ScanSettings(
-                        "coordinator", GROUP_NAME, 16_000, 0, Duration.ofSeconds(30), Duration.ofMillis(500), 1),
+                new ScanSettings("coordinator", GROUP_NAME, 16_000, Duration.ofSeconds(30), Duration.ofMillis(500), 1),
                 (_, _) -> false);
     }
 

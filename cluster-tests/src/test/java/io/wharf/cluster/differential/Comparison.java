@@ -1,11 +1,16 @@
 package io.wharf.cluster.differential;
 
+import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +43,21 @@ final class Comparison {
             TestCluster.executeSql(expected, sql);
             TestCluster.executeSql(actual, sql);
         }
+    }
+
+    static PostgresServer startPostgres() throws IOException {
+        return PostgresServer.start(
+                Path.of(Programs.getPostgresProgram("postgres")).getParent(), Map.of("fsync", "off", "jit", "off"));
+    }
+
+    static Comparison create(PostgresServer postgres, TestCluster cluster, String nodeId) {
+        return new Comparison(
+                (databaseName, properties) -> DriverManager.getConnection(
+                        "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s"
+                                .formatted(
+                                        postgres.getPort(), databaseName, PostgresServer.USER, postgres.getPassword()),
+                        properties),
+                (databaseName, properties) -> cluster.openConnection(nodeId, databaseName, properties));
     }
 
     List<String> findDifferences(List<Step> steps, Variant variant) throws SQLException, IOException {

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.wharf.bench.harness.PostgresServer;
-import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,16 +46,9 @@ class DifferentialTest {
 
     @BeforeAll
     static void startServers(@TempDir Path directory) throws IOException, SQLException {
-        postgres = PostgresServer.start(
-                Path.of(Programs.getPostgresProgram("postgres")).getParent(), Map.of("fsync", "off", "jit", "off"));
+        postgres = Comparison.startPostgres();
         cluster = TestCluster.start(directory, "ingest");
-        comparison = new Comparison(
-                (databaseName, properties) -> DriverManager.getConnection(
-                        "jdbc:postgresql://127.0.0.1:%d/%s?user=%s&password=%s"
-                                .formatted(
-                                        postgres.getPort(), databaseName, PostgresServer.USER, postgres.getPassword()),
-                        properties),
-                (databaseName, properties) -> cluster.openConnection(NODE, databaseName, properties));
+        comparison = Comparison.create(postgres, cluster, NODE);
         comparison.executeOnServers("CREATE ROLE tenant; CREATE ROLE keeper; CREATE ROLE auditor BYPASSRLS");
     }
 

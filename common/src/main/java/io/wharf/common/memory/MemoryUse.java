@@ -24,6 +24,7 @@ public enum MemoryUse {
     OPEN_SNAPSHOTS(Kind.SESSION, 33, "the snapshots of open transactions"),
     RELOADED_ROWS(Kind.SESSION, 25, "unflushed rows that were read back from disk"),
     JOIN_WINDOWS(Kind.SESSION, 12, "the source rows of key joins"),
+    EXCHANGE_BUFFERS(Kind.SESSION, 8, "the rows that distributed queries exchange"),
     PAGE_READS(Kind.SESSION, 2, "pages that are being decoded"),
     READ_AHEAD(Kind.SESSION, 4, "blocks that are being fetched ahead of scans"),
     PEER_READS(Kind.SESSION, 3, "blocks that are being read for other nodes"),

@@ -10,42 +10,56 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.QueryProfile;
+import io.wharf.executor.fragment.FragmentSizes;
+import io.wharf.executor.fragment.PlanFragmenter;
+import io.wharf.executor.proto.TaskInput;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Splits the largest scan of a large query among the nodes of this node's group, and finishes the query here. Every other
- * query goes unchanged to the single-node executor. See docs/scaling.md.
+ * Runs a large query in stages on the nodes of this node's group, and its last stage here. Every other query goes unchanged to the
+ * single-node executor. See docs/scaling.md.
  */
 public final class DistributedExecutor implements QueryExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(DistributedExecutor.class);
 
-    /** Bounds the heap that partial results hold while they are collected. Further queries run on one node. */
-    private static final int MAX_SPLIT_QUERY_COUNT = 8;
+    /** Further queries run on one node, whose admission queue refuses an overload. */
+    private static final int MAX_DISTRIBUTED_QUERY_COUNT = 8;
 
+    private final QueryTaskWorker localWorker;
     private final QueryExecutor singleNode;
     private final Supplier<List<ScanPeer>> peerSupplier;
     private final RpcTransport transport;
     private final ScanSettings settings;
-    private final Semaphore permits = new Semaphore(MAX_SPLIT_QUERY_COUNT);
+    private final Semaphore permits = new Semaphore(MAX_DISTRIBUTED_QUERY_COUNT);
+    private final LongAdder fallbackCount = new LongAdder();
 
     /** {@code peerSupplier} returns, without I/O, the other running nodes of the group. */
     public DistributedExecutor(
-            QueryExecutor singleNode,
+            QueryTaskWorker localWorker,
             Supplier<List<ScanPeer>> peerSupplier,
             RpcTransport transport,
             ScanSettings settings) {
-        this.singleNode = singleNode;
+        this.localWorker = localWorker;
+        this.singleNode = localWorker.getExecutor();
         this.peerSupplier = peerSupplier;
         this.transport = transport;
         this.settings = settings;
+    }
+
+    /** Returns the number of queries that ran on one node after a stage had failed. */
+    public long getFallbackCount() {
+        return fallbackCount.sum();
     }
 
     @Override
@@ -54,9 +68,7 @@ public final class DistributedExecutor implements QueryExecutor {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
-                List<ScanPeer> peers = peerSupplier.get();
-                return splitQuery(plan, context, peers)
-                        .flatMap(query -> runSplitQuery(query, context, peers))
+                return tryDistribution(plan, context, peers -> runStages(plan, context, peers))
                         .orElseGet(() -> wholeQuery.execute(context));
             }
 
@@ -67,14 +79,8 @@ public final class DistributedExecutor implements QueryExecutor {
 
             @Override
             public List<String> explainPlan(ExecutionContext context) {
-                List<ScanPeer> peers = peerSupplier.get();
                 return Stream.concat(
-                                splitQuery(plan, context, peers).stream()
-                                        .map(query -> "Distributed %s of %s on %d nodes; as one node would run it:"
-                                                .formatted(
-                                                        query.plan().description(),
-                                                        query.table().name(),
-                                                        peers.size() + 1)),
+                                tryDistribution(plan, context, peers -> describeStages(plan, context, peers)).stream(),
                                 wholeQuery.explainPlan(context).stream())
                         .toList();
             }
@@ -86,49 +92,94 @@ public final class DistributedExecutor implements QueryExecutor {
         singleNode.warmFiles(table, files);
     }
 
-    private Optional<SplitQuery> splitQuery(Plan plan, ExecutionContext context, List<ScanPeer> peers) {
-        boolean scansLargeTable = !peers.isEmpty()
-                && PlanFragments.listScans(plan).stream()
-                        .map(scan -> context.snapshot().getTable(scan.table().id()))
-                        .anyMatch(table -> table.getRowCount() >= settings.minRowCount());
-        return scansLargeTable ? SplitQuery.splitQuery(plan, context, settings.minRowCount()) : Optional.empty();
-    }
-
     /**
-     * Returns empty if the query must run on one node. That run also decides whether an error is real, because a partial
-     * plan may evaluate an expression that the optimizer removes from the whole plan.
+     * Returns empty if the query must run on one node. That run also decides whether an error is real, because a stage may
+     * evaluate an expression on a row that a later one removes.
      */
-    private Optional<RowStream> runSplitQuery(SplitQuery query, ExecutionContext context, List<ScanPeer> peers) {
-        if (!permits.tryAcquire()) {
+    private <T> Optional<T> tryDistribution(
+            Plan plan, ExecutionContext context, Function<List<ScanPeer>, Optional<T>> work) {
+        List<ScanPeer> peers = peerSupplier.get();
+        if (peers.isEmpty() || countLargestTableRows(plan, context) < settings.minRowCount() || !permits.tryAcquire()) {
             return Optional.empty();
         }
         try {
-            // The n-th oldest query has at most 1/n of the limit, so all together have under 3 times the limit.
-            long maxResultBytes = settings.maxResultBytes() / (MAX_SPLIT_QUERY_COUNT - permits.availablePermits());
-            PartResult result = new ScanCoordinator(query, context, singleNode, transport, settings, peers)
-                    .runParts(maxResultBytes);
-            return result.tooLarge() ? Optional.empty() : Optional.of(runFinalPlan(query, context, result.batches()));
+            return work.apply(peers);
         } catch (WharfException failure) {
-            if (context.cancellation().isCancelled() || failure.getSqlState() == SqlState.INSUFFICIENT_RESOURCES) {
+            context.cancellation().throwIfCancelled();
+            if (failure.getSqlState() == SqlState.INSUFFICIENT_RESOURCES) {
                 throw failure;
             }
             LOG.debug("the query runs on one node: {}", failure.getMessage());
+            fallbackCount.increment();
             return Optional.empty();
         } finally {
             permits.release();
         }
     }
 
-    private RowStream runFinalPlan(SplitQuery query, ExecutionContext context, List<RowBatch> partialRows) {
-        return singleNode
-                .prepareQuery(query.plan().finalPlan())
-                .execute(new ExecutionContext(
-                        context.snapshot(),
-                        context.parameters(),
-                        name -> name.equals(SplitPlan.INPUT_NAME)
-                                ? partialRows
-                                : context.inputs().apply(name),
-                        context.session(),
-                        context.cancellation()));
+    private Optional<RowStream> runStages(Plan plan, ExecutionContext context, List<ScanPeer> peers) {
+        FragmentSizes sizes = new FragmentSizes(peers.size() + 1, settings.minRowCount());
+        QueryTaskClient client = new QueryTaskClient(localWorker, peers, transport, settings, context);
+        try {
+            QueryCoordinator coordinator = new QueryCoordinator(
+                    client,
+                    new TaskScheduler(peers, settings, context.cancellation()),
+                    settings,
+                    sizes,
+                    countLargestTableRows(plan, context));
+            return PlanFragmenter.fragmentPlan(plan, context, sizes, coordinator::fillExchange)
+                    .map(stage -> {
+                        StageTask task = new StageTask(stage.tables(), 0, 1, settings.nodeId());
+                        List<TaskInput> inputs = coordinator.collectInputs(stage, task);
+                        client.releaseOutputs(inputs);
+                        ExecutionContext lastContext = new TaskInputs(
+                                        inputs, localWorker.getExchanges(), context.cancellation())
+                                .addToContext(task.restrictContext(context, context.cancellation()));
+                        return (RowStream) new FinalRows(
+                                singleNode.prepareQuery(stage.plan()).execute(lastContext), client);
+                    })
+                    .or(() -> {
+                        client.close();
+                        return Optional.empty();
+                    });
+        } catch (RuntimeException | Error failure) {
+            client.close();
+            throw failure;
+        }
+    }
+
+    /** The stages depend on the sizes of earlier results, so this only tells whether there are any. */
+    private Optional<String> describeStages(Plan plan, ExecutionContext context, List<ScanPeer> peers) {
+        FragmentSizes sizes = new FragmentSizes(peers.size() + 1, settings.minRowCount());
+        return PlanFragmenter.fragmentPlan(plan, context, sizes, _ -> 0)
+                .map(_ -> "Distributed on %d nodes; as one node would run it:".formatted(sizes.nodeCount()));
+    }
+
+    private static long countLargestTableRows(Plan plan, ExecutionContext context) {
+        return PlanFragments.listScans(plan).stream()
+                .mapToLong(
+                        scan -> context.snapshot().getTable(scan.table().id()).getRowCount())
+                .max()
+                .orElse(0);
+    }
+
+    /** The result of the last stage, which holds that stage's inputs. */
+    private record FinalRows(RowStream rows, QueryTaskClient client) implements RowStream {
+        @Override
+        public @Nullable RowBatch readBatch() {
+            return rows.readBatch();
+        }
+
+        @Override
+        public long getBufferedBytes() {
+            return rows.getBufferedBytes();
+        }
+
+        @Override
+        public void close() {
+            try (QueryTaskClient _ = client) {
+                rows.close();
+            }
+        }
     }
 }

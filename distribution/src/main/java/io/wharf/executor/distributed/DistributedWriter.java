@@ -1,9 +1,12 @@
 package io.wharf.executor.distributed;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.Cancellation;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.proto.WriteRequest;
 import io.wharf.executor.proto.WriteResponse;
 import io.wharf.optimizer.pruning.ConstantFolder;
 import io.wharf.optimizer.rewrite.OrderedJoins;
@@ -24,8 +27,6 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Decides whether, and how, a write is divided among the nodes of this node's group. See docs/scaling.md. */
 public final class DistributedWriter implements WriteSplitter {
@@ -76,7 +77,7 @@ public final class DistributedWriter implements WriteSplitter {
                 context.snapshot(),
                 context.session().getTimeZone(),
                 peers.size() + 1,
-                settings.writeSlotCount(),
+                settings.slotCount(),
                 settings.minRowCount());
         if (planner.countRows(plan) < settings.minRowCount()
                 || !PlanEncoding.canEncode(plan)
@@ -100,7 +101,8 @@ public final class DistributedWriter implements WriteSplitter {
                                 write,
                                 workspace,
                                 planner,
-                                createScheduler(peers, context),
+                                new TaskScheduler(peers, settings, context.cancellation()),
+                                createClient(peers, context),
                                 RemoteSession.createRequest(context.session(), settings.groupName()));
                         return coordinator.writeParts(division.partFactory.apply(coordinator), progress);
                     }
@@ -141,32 +143,28 @@ public final class DistributedWriter implements WriteSplitter {
         return true;
     }
 
-    private TaskScheduler createScheduler(List<ScanPeer> peers, ExecutionContext context) {
-        Map<String, ScanPeer> peersById = peers.stream().collect(Collectors.toMap(ScanPeer::nodeId, peer -> peer));
-        TaskScheduler.NodeClient client = (nodeId, request, cancellation) -> {
+    private WriteCoordinator.NodeClient createClient(List<ScanPeer> peers, ExecutionContext context) {
+        Map<String, ScanPeer> peersById = Maps.uniqueIndex(peers, ScanPeer::nodeId);
+        return (nodeId, request, cancellation) -> {
             ScanPeer peer = peersById.get(nodeId);
             try {
-                WriteResponse response = peer == null
+                return peer == null
                         ? localWorker.runTask(request, context.session(), cancellation)
-                        : WriteResponse.parseFrom(peer.callMethod(
-                                transport,
-                                WriteWorker.RUN_TASK_METHOD_ID,
-                                request.toByteString(),
-                                settings.pingTimeout(),
-                                cancellation));
-                if (response.hasError()) {
-                    throw ErrorEncoding.decodeError(response.getError());
-                }
-                return response;
+                        : runRemoteTask(peer, request, cancellation);
             } catch (InvalidProtocolBufferException exception) {
                 throw new UncheckedIOException(exception);
             }
         };
-        return new TaskScheduler(
-                Stream.concat(Stream.of(settings.nodeId()), peers.stream().map(ScanPeer::nodeId))
-                        .toList(),
-                client,
-                settings,
-                context.cancellation());
+    }
+
+    private WriteResponse runRemoteTask(ScanPeer peer, WriteRequest request, Cancellation cancellation) {
+        try (PeerConnection connection = new PeerConnection(peer, transport, settings.pingTimeout())) {
+            WriteResponse response = connection.callMethod(
+                    WriteWorker.RUN_TASK_METHOD_ID, request, WriteResponse.parser(), cancellation);
+            if (response.hasError()) {
+                throw ErrorEncoding.decodeError(response.getError());
+            }
+            return response;
+        }
     }
 }

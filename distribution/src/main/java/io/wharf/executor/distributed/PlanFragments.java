@@ -1,6 +1,7 @@
 package io.wharf.executor.distributed;
 
 import io.wharf.data.VectorKind;
+import io.wharf.executor.fragment.AggregateSplitter;
 import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the fragments of a plan that can run on several nodes. */
+/** Finds the fragments of a write that can run on several nodes. */
 final class PlanFragments {
     private PlanFragments() {}
 
@@ -44,7 +45,7 @@ final class PlanFragments {
     }
 
     /** Returns the nodes from {@code leaf} up to {@code plan}; none if it is in a subquery expression. */
-    static List<Plan> findPath(Plan plan, Plan leaf) {
+    private static List<Plan> findPath(Plan plan, Plan leaf) {
         if (plan.equals(leaf)) {
             return new ArrayList<>(List.of(plan));
         }
@@ -59,7 +60,7 @@ final class PlanFragments {
     }
 
     /** Returns whether the result of {@code node} for a union of {@code input} rows is the union of its results. */
-    static boolean isDistributive(Plan node, Plan input) {
+    private static boolean isDistributive(Plan node, Plan input) {
         return switch (node) {
             case Plan.Filter _, Plan.Project _, Plan.SecurityBarrier _ -> true;
             case Plan.Join join ->

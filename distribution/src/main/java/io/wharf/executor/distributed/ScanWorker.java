@@ -9,12 +9,9 @@ import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.data.SessionContext;
 import io.wharf.executor.ExecutionContext;
-import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.proto.PartRequest;
-import io.wharf.executor.proto.PartResponse;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.TableStorage;
-import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.state.TableSubsets;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -24,17 +21,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Runs parts of other nodes' scans, under this node's admission limits. A request holds the plan and the segments, so
- * a worker needs no state of the database. Each part has its own connection, and closing that cancels the part.
+ * Accepts the tasks of other nodes' queries and writes. A request holds the plan and the segments, so a worker needs no
+ * state of the database. Closing a connection cancels its tasks.
  */
 public final class ScanWorker {
     /** Must rise when the messages or the meaning of a {@link Plan} change. */
-    private static final int MESSAGE_VERSION = 3;
+    private static final int MESSAGE_VERSION = 4;
 
     static final int PROTOCOL_VERSION = Objects.hash(
             MESSAGE_VERSION, ClusterFormat.LATEST_VERSION, RecordFingerprint.computeFingerprint(Plan.class));
 
-    static final int RUN_PART_METHOD_ID = 100;
     static final int PING_METHOD_ID = 101;
 
     /** Turns the request for one part into its response. */
@@ -42,25 +38,19 @@ public final class ScanWorker {
         ByteString runPart(ByteString request, Cancellation cancellation) throws InvalidProtocolBufferException;
     }
 
-    private final QueryExecutor executor;
     private final TableStorage storage;
     private final String groupName;
     private final AtomicLong startedPartCount = new AtomicLong();
     private final AtomicInteger runningPartCount = new AtomicInteger();
 
-    public ScanWorker(QueryExecutor executor, TableStorage storage, String groupName) {
-        this.executor = executor;
+    public ScanWorker(TableStorage storage, String groupName) {
+
         this.storage = storage;
         this.groupName = groupName;
     }
 
     public void registerHandlers(RpcServer server) {
         server.registerHandler(PING_METHOD_ID, (_, _) -> CompletableFuture.completedFuture(ByteString.EMPTY));
-        registerPartHandler(
-                server,
-                RUN_PART_METHOD_ID,
-                (request, cancellation) ->
-                        runPart(PartRequest.parseFrom(request), cancellation).toByteString());
     }
 
     public long getStartedPartCount() {
@@ -74,12 +64,16 @@ public final class ScanWorker {
     void registerPartHandler(RpcServer server, int methodId, PartHandler handler) {
         server.registerHandler(methodId, (connection, request) -> {
             Cancellation cancellation = new Cancellation();
-            // Cancelling takes locks of the executor, so it must not run on the event loop.
-            connection.addCloseListener(() -> Thread.startVirtualThread(() -> cancellation.cancel(
-                    new WharfException(SqlState.QUERY_CANCELED, "the coordinator closed its connection"))));
+            connection.addCloseListener(() -> cancelPart(cancellation));
             return CompletableFuture.supplyAsync(
                     () -> serveRequest(handler, request, cancellation), Thread::startVirtualThread);
         });
+    }
+
+    /** Cancelling takes locks of the executor, so it must not run on the event loop. */
+    static void cancelPart(Cancellation cancellation) {
+        Thread.startVirtualThread(() -> cancellation.cancel(
+                new WharfException(SqlState.QUERY_CANCELED, "the coordinator no longer needs the task")));
     }
 
     /** Refuses a request from another group or release. */
@@ -113,17 +107,5 @@ public final class ScanWorker {
         } finally {
             runningPartCount.decrementAndGet();
         }
-    }
-
-    private PartResponse runPart(PartRequest request, Cancellation cancellation) throws InvalidProtocolBufferException {
-        checkOrigin(request);
-        ExecutionContext context = createContext(request, new RemoteSession(request.getSession()), cancellation);
-        PartResult result = PartResult.collectRows(
-                executor.prepareQuery(PlanEncoding.decodePlan(request.getPlan()))
-                        .execute(context),
-                request.getMaxResultBytes());
-        PartResponse.Builder response = PartResponse.newBuilder().setTooLarge(result.tooLarge());
-        result.batches().forEach(batch -> response.addBatches(RowBatchEncoding.encodeRows(batch)));
-        return response.build();
     }
 }

@@ -3,8 +3,6 @@ package io.wharf.executor.distributed;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.executor.proto.WriteRequest;
-import io.wharf.executor.proto.WriteResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,14 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the tasks of one distributed write on the nodes of the group. A node with a free slot takes a task that prefers
+ * Runs the tasks of one distributed statement on the nodes of the group. A node with a free slot takes a task that prefers
  * it, or else any waiting task, or else a copy of a straggler. The first result of a task counts. One thread uses it.
  */
 final class TaskScheduler {
@@ -41,36 +38,33 @@ final class TaskScheduler {
     /** The SQLSTATE classes of errors in the data, which every node would raise. */
     private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22", "23");
 
-    /** The request is built for each attempt, so that waiting tasks hold no encoded masks. */
-    record Task(String preferredNodeId, Supplier<WriteRequest> request) {}
+    /** With {@code isPinned}, only the preferred node may run the task. */
+    record Task<R>(String preferredNodeId, boolean isPinned, TaskRunner<R> runner) {}
 
-    /** Runs a request on one node. It throws that node's error. */
-    interface NodeClient {
-        WriteResponse runTask(String nodeId, WriteRequest request, Cancellation cancellation);
+    /** Runs one attempt of a task. It throws the error of the node. */
+    interface TaskRunner<R> {
+        R runAttempt(String nodeId, Cancellation cancellation);
     }
 
     /** Receives the one result of each task that counts. */
-    interface ResultHandler {
-        void handleResult(int taskIndex, String nodeId, WriteResponse response);
+    interface ResultHandler<R> {
+        void handleResult(int taskIndex, String nodeId, R response);
     }
 
-    private record Attempt(
-            int taskIndex,
-            String nodeId,
-            long startNanos,
-            Cancellation cancellation,
-            CompletableFuture<WriteResponse> response) {}
+    private record Attempt<R>(
+            int taskIndex, String nodeId, long startNanos, Cancellation cancellation, CompletableFuture<R> response) {}
 
     private final List<String> nodeIds;
-    private final NodeClient client;
+
     private final ScanSettings settings;
     private final Cancellation cancellation;
     private final Map<String, Long> refusalNanosByNodeId = new HashMap<>();
 
-    /** {@code nodeIds} includes this node, whose failure fails the write. */
-    TaskScheduler(List<String> nodeIds, NodeClient client, ScanSettings settings, Cancellation cancellation) {
-        this.nodeIds = new ArrayList<>(nodeIds);
-        this.client = client;
+    /** A failure of this node, unlike one of {@code peers}, fails the statement. */
+    TaskScheduler(List<ScanPeer> peers, ScanSettings settings, Cancellation cancellation) {
+        this.nodeIds = new ArrayList<>(List.of(settings.nodeId()));
+        peers.forEach(peer -> nodeIds.add(peer.nodeId()));
+
         this.settings = settings;
         this.cancellation = cancellation;
     }
@@ -80,27 +74,31 @@ final class TaskScheduler {
         return nodeIds;
     }
 
-    /** No task runs on this node once it returns or throws, so the caller may then unpin the snapshot. */
-    void runTasks(List<Task> tasks, ResultHandler handler) {
-        new Stage(tasks, handler).runStage();
+    void excludeNode(String nodeId) {
+        nodeIds.remove(nodeId);
     }
 
-    private static void cancelAttempt(Attempt attempt) {
+    /** No task runs on this node once it returns or throws, so the caller may then unpin the snapshot. */
+    <R> void runTasks(List<Task<R>> tasks, ResultHandler<R> handler) {
+        new TaskSet<>(tasks, handler).runStage();
+    }
+
+    private static void cancelAttempt(Attempt<?> attempt) {
         attempt.cancellation.cancel(
                 new WharfException(SqlState.QUERY_CANCELED, "the result of the task is no longer needed"));
     }
 
-    private final class Stage {
-        private final List<Task> tasks;
-        private final ResultHandler handler;
+    private final class TaskSet<R> {
+        private final List<Task<R>> tasks;
+        private final ResultHandler<R> handler;
         private final List<Integer> waitingIndexes;
         private final BitSet finishedIndexes = new BitSet();
         private final int[] refusalCounts;
-        private final List<Attempt> attempts = new ArrayList<>();
-        private final BlockingQueue<Attempt> endedAttempts = new LinkedBlockingQueue<>();
+        private final List<Attempt<R>> attempts = new ArrayList<>();
+        private final BlockingQueue<Attempt<R>> endedAttempts = new LinkedBlockingQueue<>();
         private final List<Long> durationsNanos = new ArrayList<>();
 
-        Stage(List<Task> tasks, ResultHandler handler) {
+        TaskSet(List<Task<R>> tasks, ResultHandler<R> handler) {
             this.tasks = tasks;
             this.handler = handler;
             this.waitingIndexes =
@@ -113,14 +111,15 @@ final class TaskScheduler {
                 while (finishedIndexes.cardinality() < tasks.size()) {
                     cancellation.throwIfCancelled();
                     startAttempts();
-                    Attempt ended = endedAttempts.poll(POLL_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+                    Attempt<R> ended = endedAttempts.poll(POLL_PERIOD_NANOS, TimeUnit.NANOSECONDS);
                     if (ended != null) {
                         recordEnd(ended);
                     }
                 }
             } catch (InterruptedException exception) {
                 Thread.currentThread().interrupt();
-                throw new WharfException(SqlState.QUERY_CANCELED, "the distributed write was interrupted", exception);
+                throw new WharfException(
+                        SqlState.QUERY_CANCELED, "the distributed statement was interrupted", exception);
             } finally {
                 attempts.forEach(TaskScheduler::cancelAttempt);
                 attempts.forEach(
@@ -130,7 +129,7 @@ final class TaskScheduler {
 
         /** Fills the slots level by level, so that few tasks still spread over all nodes. */
         private void startAttempts() {
-            for (int slotCount = 1; slotCount <= settings.writeSlotCount(); slotCount++) {
+            for (int slotCount = 1; slotCount <= settings.slotCount(); slotCount++) {
                 for (String nodeId : listFreeNodes(slotCount)) {
                     waitingIndexes.stream()
                             .filter(index -> tasks.get(index).preferredNodeId.equals(nodeId))
@@ -138,7 +137,10 @@ final class TaskScheduler {
                             .ifPresent(index -> startAttempt(index, nodeId));
                 }
                 for (String nodeId : listFreeNodes(slotCount)) {
-                    (waitingIndexes.isEmpty() ? findStraggler(nodeId) : Optional.of(waitingIndexes.getLast()))
+                    waitingIndexes.reversed().stream()
+                            .filter(index -> !tasks.get(index).isPinned)
+                            .findFirst()
+                            .or(() -> findStraggler(nodeId))
                             .ifPresent(index -> startAttempt(index, nodeId));
                 }
             }
@@ -170,33 +172,34 @@ final class TaskScheduler {
                     .collect(Collectors.toSet());
             return attempts.stream()
                     .map(Attempt::taskIndex)
-                    .filter(index -> !finishedIndexes.get(index) && !excludedIndexes.contains(index))
+                    .filter(index -> !finishedIndexes.get(index)
+                            && !tasks.get(index).isPinned
+                            && !excludedIndexes.contains(index))
                     .findFirst();
         }
 
         private void startAttempt(int taskIndex, String nodeId) {
             waitingIndexes.removeIf(index -> index == taskIndex);
             Cancellation attemptCancellation = new Cancellation();
-            Attempt attempt = new Attempt(
+            Attempt<R> attempt = new Attempt<>(
                     taskIndex,
                     nodeId,
                     System.nanoTime(),
                     attemptCancellation,
                     CompletableFuture.supplyAsync(
-                            () -> client.runTask(
-                                    nodeId, tasks.get(taskIndex).request.get(), attemptCancellation),
+                            () -> tasks.get(taskIndex).runner.runAttempt(nodeId, attemptCancellation),
                             Thread::startVirtualThread));
             attempts.add(attempt);
             var _ = attempt.response.whenComplete((_, _) -> endedAttempts.add(attempt));
         }
 
-        private void recordEnd(Attempt attempt) {
+        private void recordEnd(Attempt<R> attempt) {
             attempts.remove(attempt);
             int taskIndex = attempt.taskIndex;
             if (finishedIndexes.get(taskIndex)) {
                 return;
             }
-            List<Attempt> copies = attempts.stream()
+            List<Attempt<R>> copies = attempts.stream()
                     .filter(other -> other.taskIndex == taskIndex)
                     .toList();
             if (attempt.response.isCompletedExceptionally()) {
@@ -214,7 +217,11 @@ final class TaskScheduler {
         }
 
         /** Throws {@code failure} unless another attempt may succeed. */
-        private void recordFailure(Attempt attempt, Throwable failure) {
+        private void recordFailure(Attempt<R> attempt, Throwable failure) {
+            // A worker that cannot reach the coordinator has itself failed.
+            if (failure instanceof OutputLostException loss && !loss.getNodeId().equals(settings.nodeId())) {
+                throw loss;
+            }
             if (failure instanceof WharfException error) {
                 if (DATA_ERROR_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
                     throw error;

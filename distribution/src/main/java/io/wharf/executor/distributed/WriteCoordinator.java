@@ -1,6 +1,7 @@
 package io.wharf.executor.distributed;
 
 import com.google.protobuf.ByteString;
+import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -8,6 +9,7 @@ import io.wharf.executor.ChangeWriter;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.WriteRequest;
+import io.wharf.executor.proto.WriteResponse;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -37,6 +39,12 @@ final class WriteCoordinator implements RangeJoin.Sorter {
     /** A sorted run has this many files for each key range, so that a range reads little beyond its own rows. */
     private static final int FILES_PER_RANGE = 2;
 
+    /** Runs a request on one node. It throws that node's error. */
+    interface NodeClient {
+        WriteResponse runTask(String nodeId, WriteRequest request, Cancellation cancellation);
+    }
+
+    private final NodeClient client;
     private final Write write;
     private final PartAssembler assembler;
     private final TaskScheduler scheduler;
@@ -45,7 +53,13 @@ final class WriteCoordinator implements RangeJoin.Sorter {
     private long nextTemporaryTableId = Long.MAX_VALUE;
 
     WriteCoordinator(
-            Write write, Workspace workspace, PartPlanner planner, TaskScheduler scheduler, PartRequest queryTemplate) {
+            Write write,
+            Workspace workspace,
+            PartPlanner planner,
+            TaskScheduler scheduler,
+            NodeClient client,
+            PartRequest queryTemplate) {
+        this.client = client;
         this.write = write;
         this.assembler = new PartAssembler(workspace, write.table().id());
         this.planner = planner;
@@ -67,7 +81,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                 .toList();
         TableDefinition table =
                 new TableDefinition(nextTemporaryTableId--, "", "sorted rows", columns, List.of(), columns.size() + 1);
-        List<TaskScheduler.Task> tasks = new ArrayList<>();
+        List<TaskScheduler.Task<WriteResponse>> tasks = new ArrayList<>();
         for (Part part : parts) {
             long fileRowCount = Math.max(
                     planner.minRowCount() / 128, part.countTableRows() / ((long) FILES_PER_RANGE * rangeCount));
@@ -85,7 +99,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
 
     /** Runs {@code parts}, whose plans yield changes, and checks the primary key across all of them. */
     WriteSplitter.Result writeParts(List<Part> parts, LongConsumer progress) {
-        List<TaskScheduler.Task> tasks = parts.stream()
+        List<TaskScheduler.Task<WriteResponse>> tasks = parts.stream()
                 .map(part -> createTask(
                         part,
                         () -> createRequest(write)
@@ -102,10 +116,10 @@ final class WriteCoordinator implements RangeJoin.Sorter {
         });
         assembler.stageFiles();
         // Each node checks the files that it wrote, whose key indexes it has cached.
-        List<TaskScheduler.Task> checks = new ArrayList<>();
+        List<TaskScheduler.Task<WriteResponse>> checks = new ArrayList<>();
         partIndexesByNodeId.forEach((nodeId, partIndexes) -> assembler
                 .prepareKeyCheck(partIndexes)
-                .ifPresent(check -> checks.add(new TaskScheduler.Task(
+                .ifPresent(check -> checks.add(createRequestTask(
                         nodeId,
                         () -> createRequest(write)
                                 .setQuery(queryTemplate)
@@ -115,7 +129,10 @@ final class WriteCoordinator implements RangeJoin.Sorter {
         return new WriteSplitter.Result(assembler.finishWrite(), rowCount.get());
     }
 
-    private void runStage(String name, List<TaskScheduler.Task> tasks, TaskScheduler.ResultHandler handler) {
+    private void runStage(
+            String name,
+            List<TaskScheduler.Task<WriteResponse>> tasks,
+            TaskScheduler.ResultHandler<WriteResponse> handler) {
         long startNanos = System.nanoTime();
         scheduler.runTasks(tasks, handler);
         LOG.info(
@@ -127,10 +144,10 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                 (System.nanoTime() - startNanos) / 1_000_000);
     }
 
-    private TaskScheduler.Task createTask(Part part, Supplier<WriteRequest.Builder> requestFactory) {
+    private TaskScheduler.Task<WriteResponse> createTask(Part part, Supplier<WriteRequest.Builder> requestFactory) {
         part.tables().forEach(assembler::storeMemoryRows);
         List<String> nodeIds = scheduler.getNodeIds();
-        return new TaskScheduler.Task(
+        return createRequestTask(
                 part.findAffinityKey()
                         .map(key -> FileAssignment.findPreferredNode(key, nodeIds))
                         .orElse(nodeIds.getFirst()),
@@ -140,6 +157,13 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                             .forEach((table, segments) -> query.addTables(assembler.encodeSubset(table, segments)));
                     return requestFactory.get().setQuery(query).build();
                 });
+    }
+
+    /** The request is built for each attempt, so that waiting tasks hold no encoded masks. */
+    private TaskScheduler.Task<WriteResponse> createRequestTask(
+            String preferredNodeId, Supplier<WriteRequest> request) {
+        return new TaskScheduler.Task<>(
+                preferredNodeId, false, (nodeId, cancellation) -> client.runTask(nodeId, request.get(), cancellation));
     }
 
     private static WriteRequest.Builder createRequest(Write write) {

@@ -3,12 +3,15 @@ package io.wharf.executor.distributed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
+import io.wharf.executor.PagedRows;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.MutatingDatabase;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,11 +37,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares split queries with the same queries on one node, with healthy and with failing workers. */
+/** Compares distributed queries with the same queries on one node, with healthy and with failing workers. */
 @Timeout(300)
 @Tag("slow")
 class DistributedExecutorTest {
     private static final String AGGREGATE_SQL = "SELECT status, count(*), sum(price) FROM facts GROUP BY 1";
+    private static final String JOIN_SQL = "SELECT a.id, b.note FROM facts a FULL JOIN facts b ON a.id = b.id + 1";
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
 
@@ -46,9 +52,16 @@ class DistributedExecutorTest {
     private static MutatingDatabase database;
     private static GeneralExecutor general;
 
-    private final List<Plan> localPlans = new CopyOnWriteArrayList<>();
-    private final TestGroup group = new TestGroup(database, general);
-    private ScanSettings settings = createSettings(1 << 30, LONG_TIMEOUT, LONG_TIMEOUT);
+    private final List<ExecutionContext> localRuns = new CopyOnWriteArrayList<>();
+    private final List<Plan> taskPlans = new CopyOnWriteArrayList<>();
+    private final AtomicInteger remoteConsumerCount = new AtomicInteger();
+    private volatile Consumer<ExecutionContext> beforeRun = _ -> {};
+    private TestGroup group = createGroup(1 << 26, LONG_TIMEOUT, LONG_TIMEOUT);
+    private final Supplier<DistributedExecutor> coordinator =
+            Suppliers.memoize(() -> group.addCoordinator((plan, context) -> {
+                localRuns.add(context);
+                observeRun(plan, context);
+            }));
 
     @BeforeAll
     static void loadDatabase() {
@@ -72,8 +85,13 @@ class DistributedExecutorTest {
     }
 
     @AfterEach
-    void closeGroup() {
-        group.close();
+    @Timeout(60)
+    void awaitReleaseOfOutputs() throws InterruptedException {
+        try (TestGroup _ = group) {
+            while (group.holdsOutputs()) {
+                Thread.sleep(5);
+            }
+        }
     }
 
     @Test
@@ -86,12 +104,11 @@ class DistributedExecutorTest {
         for (int index = 0; index < queryCount; index++) {
             QueryGenerator.Query query = generator.generateQuery();
             compareResults(query, index % 4 == 0 ? uncommitted : database.getSnapshot());
-            assertThat(countRepeatedParts())
-                    .as("repeated parts of %s", query.sql())
-                    .isZero();
+
             splitCount += hasRunSplit() ? 1 : 0;
         }
         assertThat(splitCount).isGreaterThan(queryCount / 2);
+        assertThat(coordinator.get().getFallbackCount()).isZero();
     }
 
     @ParameterizedTest
@@ -117,13 +134,23 @@ class DistributedExecutorTest {
                 "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY price) FROM facts WHERE quantity = 3",
                 "WITH t AS (SELECT status, count(*) AS n FROM facts GROUP BY 1) SELECT * FROM t WHERE n = (SELECT max(n) FROM t)",
                 "SELECT count(*) FROM facts UNION ALL SELECT count(*) FROM facts WHERE flag",
-                "SELECT sum(id) FROM (SELECT id FROM facts ORDER BY note, id LIMIT 5 OFFSET 40) f"
+                "SELECT sum(id) FROM (SELECT id FROM facts ORDER BY note, id LIMIT 5 OFFSET 40) f",
+                "SELECT count(*) FROM facts a JOIN facts b USING (id)",
+                "SELECT count(*) FROM customers c LEFT JOIN facts f ON f.customer = c.id",
+                "SELECT count(*) FROM facts f FULL JOIN customers c ON f.customer = c.id",
+                "SELECT count(*) FROM facts f, (SELECT 1 FROM customers LIMIT 2) c",
+                "SELECT id, price / 70000000 FROM facts WHERE quantity = 3",
+                "SELECT count(*) FROM facts WHERE price > (SELECT avg(price) FROM facts)",
+                "SELECT count(*) FROM facts WHERE id NOT IN (SELECT customer FROM facts WHERE quantity = 3)",
+                "SELECT count(*) FROM facts WHERE id = (ARRAY(SELECT id FROM facts WHERE flag ORDER BY id DESC LIMIT 9))[2]",
+                "SELECT count(*), sum(n) FROM facts, unnest(ARRAY[quantity, 1]) n WHERE flag",
+                "SELECT status, flag, count(DISTINCT customer) FROM facts GROUP BY ROLLUP (status, flag)",
+                "SELECT count(*) FROM facts a LEFT JOIN facts b ON a.id = b.id AND b.quantity > (SELECT 3)"
             })
     void splitsQuery(String sql) {
         addHealthyWorkers(3);
         compareResults(sql);
         assertThat(hasRunSplit()).isTrue();
-        assertThat(countRepeatedParts()).isZero();
     }
 
     @ParameterizedTest
@@ -132,35 +159,110 @@ class DistributedExecutorTest {
                 "SELECT count(*) FROM customers",
                 "SELECT count(*) FROM facts WHERE id < 0",
                 "SELECT count(*) FROM facts WHERE random() < 2",
-                "SELECT count(*) FROM facts a JOIN facts b USING (id)",
-                "SELECT count(*) FROM customers c LEFT JOIN facts f ON f.customer = c.id",
-                "SELECT count(*) FROM facts f FULL JOIN customers c ON f.customer = c.id",
-                "SELECT count(*) FROM facts f, (SELECT 1 FROM customers LIMIT 2) c",
                 "SELECT count(*) FROM (SELECT id FROM facts WHERE flag LIMIT 10) f",
-                "SELECT id, price / 70000000 FROM facts WHERE quantity = 3"
+                "SELECT id FROM facts",
+                "SELECT id, array_agg(n) FROM facts, unnest(ARRAY[quantity, 0]) n WHERE quantity = 3 GROUP BY id"
             })
     void keepsQueryOnOneNode(String sql) {
-        ScanWorker worker = group.addWorker(TestGroup.GROUP_NAME, _ -> {});
-        compareResults(sql);
-        assertThat(worker.getStartedPartCount()).isZero();
-    }
-
-    @Test
-    void partsReturnOnlyTheUsedColumns() {
         addHealthyWorkers(1);
-        compareResults("SELECT id FROM facts WHERE quantity = 3 ORDER BY note");
-        assertThat(PlanFragments.listNodes(localPlans.getLast()))
-                .filteredOn(Plan.InputRelation.class::isInstance)
-                .singleElement()
-                .satisfies(input -> assertThat(input.outputs()).hasSize(2));
+        compareResults(sql);
+        assertThat(taskPlans).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                JOIN_SQL,
+                "SELECT note, id / 3, count(*) FROM facts GROUP BY 1, 2 HAVING count(*) > 1",
+                "SELECT count(DISTINCT id / 2), avg(DISTINCT id / 2), avg(price), count(*) FROM facts",
+                "SELECT count(DISTINCT a.id), count(DISTINCT b.status) FROM facts a JOIN facts b USING (id)",
+                "SELECT a.status, b.flag, count(DISTINCT a.id) FROM facts a JOIN facts b ON a.id = b.id / 2 GROUP BY ROLLUP (1, 2)",
+                "SELECT b.id, count(*) FROM facts a LEFT JOIN facts b ON a.id = b.id AND b.flag GROUP BY 1 HAVING count(*) > 1",
+                "SELECT c.tier, sum(b.price) FROM facts a, customers c, facts b, facts d WHERE a.customer = c.id AND b.id = a.id + 1 AND d.id = b.id AND d.flag GROUP BY 1",
+                "SELECT count(*) FROM facts a JOIN facts b ON a.id::int = b.id AND a.weight = b.weight AND a.price = b.price::numeric(14, 3)",
+                "SELECT sum(r) FROM (SELECT row_number() OVER (PARTITION BY customer ORDER BY id) * id AS r FROM facts) f",
+                "SELECT DISTINCT ON (customer) customer, id FROM facts ORDER BY customer, id",
+                "SELECT customer, string_agg(status, ',' ORDER BY id), percentile_cont(0.5) WITHIN GROUP (ORDER BY quantity) FROM facts GROUP BY 1",
+                "SELECT count(*) FROM facts a WHERE NOT EXISTS (SELECT * FROM facts b WHERE b.id = a.id + 1 AND b.flag AND b.quantity > a.quantity)",
+                "SELECT count(*) FROM facts a WHERE id IN (SELECT id * 2 FROM facts WHERE flag) AND price > (SELECT avg(price) FROM facts b WHERE b.customer = a.customer)",
+                "SELECT sum((SELECT count(*) FROM facts b WHERE b.customer = a.id) + 1) FROM facts a",
+                "SELECT sum(l.id) FROM facts a LEFT JOIN LATERAL (SELECT id FROM facts b WHERE b.customer = a.id ORDER BY id LIMIT 2) l ON true",
+                "SELECT count(*) FROM (SELECT customer, status FROM facts EXCEPT ALL SELECT customer, status FROM facts WHERE flag) f",
+                "SELECT count(DISTINCT id) FROM (SELECT id, note FROM facts UNION ALL SELECT -id, name FROM customers) f WHERE id <> 7",
+                "WITH t AS (SELECT id / 2 AS k, sum(price) AS s FROM facts GROUP BY 1) SELECT count(*) FROM t a, t b WHERE a.k = b.k + 1 AND a.s > b.s"
+            })
+    void repartitionsRowsAmongWorkers(String sql) {
+        addHealthyWorkers(2);
+        compareResults(sql);
+        assertThat(hasRunSplit()).isTrue();
+        assertThat(remoteConsumerCount).hasPositiveValue();
     }
 
     @Test
-    void runsOnOneNodeIfPartialResultsAreTooLarge() {
+    void exchangesOnlyUsedColumnsOfMatchingRows() {
+        addHealthyWorkers(1);
+        compareResults(
+                "SELECT a.id FROM (SELECT * FROM facts) a, facts b WHERE a.id = b.id AND a.customer = 30 AND b.customer = 30");
+        assertThat(taskPlans).allSatisfy(plan -> assertThat(plan.outputs()).hasSize(1));
+        assertThat(group.getExchangedBytes()).isBetween(1L, 20_000L);
+    }
+
+    @Test
+    void spillsExchangesThatExceedTheirMemory() {
+        replaceGroup(10_000, LONG_TIMEOUT, LONG_TIMEOUT);
         addHealthyWorkers(2);
-        settings = createSettings(10_000, LONG_TIMEOUT, LONG_TIMEOUT);
-        compareResults("SELECT note, count(*) FROM facts GROUP BY 1");
-        assertThat(hasRunSplit()).isFalse();
+        compareResults(JOIN_SQL);
+        assertThat(hasRunSplit()).isTrue();
+    }
+
+    @Test
+    void runsOnOneNodeIfStageFailsForRemovedRow() {
+        addHealthyWorkers(2);
+        compareResults(
+                "SELECT sum(q) FROM (SELECT id, 100 / (quantity - 3) AS q FROM facts) a JOIN facts b USING (id) WHERE b.quantity <> 3");
+        assertThat(coordinator.get().getFallbackCount()).isOne();
+    }
+
+    @Test
+    void repeatsOnlyTheFinishedTasksOfLostWorker() {
+        AtomicInteger lostScanCount = new AtomicInteger();
+        RpcServer server = group.addWorker(TestGroup.GROUP_NAME, (plan, context) -> {
+            lostScanCount.addAndGet(PlanFragments.listScans(plan).size());
+            observeRun(plan, context);
+        });
+        addHealthyWorkers(1);
+        compareResults(JOIN_SQL);
+        long scanCount = countScanTasks();
+        lostScanCount.set(0);
+        beforeRun = context -> {
+            if (!context.pagedInputs().isEmpty()) {
+                server.close();
+            }
+        };
+        compareResults(JOIN_SQL);
+        assertThat(hasRunSplit()).isTrue();
+        assertThat(lostScanCount).hasPositiveValue();
+        assertThat(countScanTasks()).isEqualTo(scanCount + lostScanCount.get());
+    }
+
+    /** The result does not depend on the numbering, provided that all tasks read the same one. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 35, 50, 58})
+    void keepsArbitraryChoicesConsistentAfterLoss(int runCountBeforeLoss) {
+        RpcServer server = group.addWorker(TestGroup.GROUP_NAME, this::observeRun);
+        addHealthyWorkers(1);
+        AtomicInteger runCount = new AtomicInteger();
+        beforeRun = context -> {
+            int runIndex = runCount.incrementAndGet();
+            context.pagedInputs().replaceAll((_, rows) -> new RotatedPages(rows, runIndex));
+            if (runIndex == runCountBeforeLoss) {
+                server.close();
+            }
+        };
+        compareResults(
+                "WITH t AS (SELECT id, customer, row_number() OVER (PARTITION BY customer) AS n FROM facts) SELECT count(*) FROM t a FULL JOIN t b USING (id, n)");
+        assertThat(runCount).hasValueGreaterThan(runCountBeforeLoss);
+        assertThat(hasRunSplit()).isTrue();
     }
 
     @Test
@@ -176,11 +278,11 @@ class DistributedExecutorTest {
     @Test
     void repeatsPartsOfDeadRefusingAndForeignWorkers() {
         AtomicInteger foreignPartCount = new AtomicInteger();
-        group.addServer().close();
-        group.addWorker(TestGroup.GROUP_NAME, _ -> {
+        group.addServer("faulty").close();
+        group.addWorker(TestGroup.GROUP_NAME, (_, _) -> {
             throw WharfException.createOverloaded("overloaded", Duration.ofSeconds(1));
         });
-        group.addWorker("dev", _ -> foreignPartCount.incrementAndGet());
+        group.addWorker("dev", (_, _) -> foreignPartCount.incrementAndGet());
         addHealthyWorkers(1);
         compareResults(AGGREGATE_SQL);
         assertThat(hasRunSplit()).isTrue();
@@ -189,19 +291,21 @@ class DistributedExecutorTest {
 
     @Test
     void repeatsPartOfSilentWorker() {
-        RpcServer server = group.addServer();
-        server.registerHandler(ScanWorker.RUN_PART_METHOD_ID, (_, _) -> new CompletableFuture<>());
+        replaceGroup(1 << 26, SHORT_TIMEOUT, LONG_TIMEOUT);
+        RpcServer server = group.addServer("faulty");
+        server.registerHandler(QueryTaskWorker.RUN_TASK_METHOD_ID, (_, _) -> new CompletableFuture<>());
         server.registerHandler(ScanWorker.PING_METHOD_ID, (_, _) -> new CompletableFuture<>());
-        settings = createSettings(1 << 30, SHORT_TIMEOUT, LONG_TIMEOUT);
+
         compareResults(AGGREGATE_SQL);
         assertThat(hasRunSplit()).isTrue();
     }
 
     @Test
     void repeatsAndCancelsPartOfStraggler() {
+        replaceGroup(1 << 26, LONG_TIMEOUT, Duration.ofSeconds(2));
         CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
-        group.addWorker(TestGroup.GROUP_NAME, context -> awaitCancellation(context, cancelled));
-        settings = createSettings(1 << 30, LONG_TIMEOUT, Duration.ofSeconds(2));
+        group.addWorker(TestGroup.GROUP_NAME, (_, context) -> awaitCancellation(context, cancelled));
+
         compareResults(AGGREGATE_SQL);
         assertThat(hasRunSplit()).isTrue();
         assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
@@ -210,12 +314,13 @@ class DistributedExecutorTest {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void repeatsPartOfStragglerAfterAnotherWorkerHasFailed() {
+        replaceGroup(1 << 26, LONG_TIMEOUT, Duration.ofSeconds(2));
         CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
-        group.addWorker(TestGroup.GROUP_NAME, context -> awaitCancellation(context, cancelled));
-        group.addWorker(TestGroup.GROUP_NAME, _ -> {
+        group.addWorker(TestGroup.GROUP_NAME, (_, context) -> awaitCancellation(context, cancelled));
+        group.addWorker(TestGroup.GROUP_NAME, (_, _) -> {
             throw WharfException.createOverloaded("overloaded", Duration.ofSeconds(1));
         });
-        settings = createSettings(1 << 30, LONG_TIMEOUT, Duration.ofSeconds(2));
+
         compareResults(AGGREGATE_SQL);
         assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
     }
@@ -225,7 +330,7 @@ class DistributedExecutorTest {
         Cancellation cancellation = new Cancellation();
         WharfException reason = new WharfException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
         CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
-        group.addWorker(TestGroup.GROUP_NAME, context -> {
+        group.addWorker(TestGroup.GROUP_NAME, (_, context) -> {
             cancellation.cancel(reason);
             awaitCancellation(context, cancelled);
         });
@@ -233,9 +338,23 @@ class DistributedExecutorTest {
         assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
     }
 
-    private static ScanSettings createSettings(long maxResultBytes, Duration pingTimeout, Duration stragglerTimeout) {
-        return new ScanSettings(
-                "coordinator", TestGroup.GROUP_NAME, 1000, maxResultBytes, pingTimeout, stragglerTimeout, 2);
+    private static TestGroup createGroup(long memoryBytes, Duration pingTimeout, Duration stragglerTimeout) {
+        return new TestGroup(
+                database,
+                general,
+                new ScanSettings("coordinator", TestGroup.GROUP_NAME, 8000, pingTimeout, stragglerTimeout, 2),
+                memoryBytes,
+                directory);
+    }
+
+    private void replaceGroup(long memoryBytes, Duration pingTimeout, Duration stragglerTimeout) {
+        group.close();
+        group = createGroup(memoryBytes, pingTimeout, stragglerTimeout);
+    }
+
+    private void observeRun(Plan plan, ExecutionContext context) {
+        taskPlans.add(plan);
+        beforeRun.accept(context);
     }
 
     private static void awaitCancellation(ExecutionContext context, CompletableFuture<Boolean> cancelled) {
@@ -246,23 +365,28 @@ class DistributedExecutorTest {
 
     private void addHealthyWorkers(int workerCount) {
         for (int index = 0; index < workerCount; index++) {
-            group.addWorker(TestGroup.GROUP_NAME, _ -> {});
+            group.addWorker(TestGroup.GROUP_NAME, (plan, context) -> {
+                remoteConsumerCount.addAndGet(context.pagedInputs().size());
+                observeRun(plan, context);
+            });
         }
     }
 
     /** Returns whether the last result came from a final plan, and not from the whole query. */
     private boolean hasRunSplit() {
-        return PlanFragments.listNodes(localPlans.getLast()).stream().anyMatch(Plan.InputRelation.class::isInstance);
+        return !localRuns.getLast().pagedInputs().isEmpty();
     }
 
-    /** Beyond its own part and the final plan, the coordinator runs a plan only after a worker has failed. */
-    private int countRepeatedParts() {
-        return Math.max(0, localPlans.size() - 2);
+    private long countScanTasks() {
+        return taskPlans.stream()
+                .filter(plan -> !PlanFragments.listScans(plan).isEmpty())
+                .count();
     }
 
     private void runQuery(String sql, Cancellation cancellation) {
         DatabaseSnapshot snapshot = database.getSnapshot();
-        group.createCoordinator(settings, localPlans)
+        coordinator
+                .get()
                 .prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot))
                 .execute(new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation))
                 .readAllBatches();
@@ -276,10 +400,27 @@ class DistributedExecutorTest {
         Plan plan = TestQueries.bindQuery(query, snapshot);
         ExecutionContext context = new ExecutionContext(
                 snapshot, query.parameters(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
-        localPlans.clear();
-        assertThat(TestQueries.readRows(
-                        group.createCoordinator(settings, localPlans).prepareQuery(plan), context, query.ordered()))
+        taskPlans.clear();
+        assertThat(TestQueries.readRows(coordinator.get().prepareQuery(plan), context, query.ordered()))
                 .as("%s with %s", query.sql(), query.parameters())
-                .isEqualTo(TestQueries.readRows(group.getSingleNode().prepareQuery(plan), context, query.ordered()));
+                .isEqualTo(TestQueries.readRows(general.prepareQuery(plan), context, query.ordered()));
+    }
+
+    /** Returns the pages of {@code rows} in another order. */
+    private record RotatedPages(PagedRows rows, int distance) implements PagedRows {
+        @Override
+        public long getRowCount() {
+            return rows.getRowCount();
+        }
+
+        @Override
+        public int getPageCount() {
+            return rows.getPageCount();
+        }
+
+        @Override
+        public List<ByteString> readPage(int pageIndex) {
+            return rows.readPage((pageIndex + distance) % rows.getPageCount());
+        }
     }
 }

@@ -8,6 +8,7 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PagedRows;
 import io.wharf.executor.printer.JavaCall;
 import io.wharf.executor.printer.PlanPrinter;
 import io.wharf.executor.printer.PrintTarget;
@@ -58,6 +59,7 @@ final class BoundQuery {
     private final Map<String, TableDefinition> tablesByPath = new HashMap<>();
     private final Set<Symbol> usedSymbols = new HashSet<>();
     private final DatabaseSnapshot snapshot;
+    private final Map<String, PagedRows> pagedInputs;
     private double rowCount;
     private boolean callsSleep;
     private boolean readsJson;
@@ -66,6 +68,7 @@ final class BoundQuery {
         session = context.session();
         cancellation = context.cancellation();
         snapshot = context.snapshot();
+        pagedInputs = context.pagedInputs();
         plan = TupleList.convertToJoins(
                 ExpressionPlacement.placeForEagerExecution(new ConstantFolder(context).foldPlan(preparedPlan)));
         usedSymbols.addAll(plan.outputs());
@@ -81,6 +84,9 @@ final class BoundQuery {
             }
             switch (node) {
                 case Plan.TableScan scan -> selectSegments(scan, conditions.getCondition(scan));
+                case Plan.InputRelation input
+                when pagedInputs.containsKey(input.name()) ->
+                    rowCount += (double) pagedInputs.get(input.name()).getRowCount();
                 case Plan.InputRelation input ->
                     inputsByName
                             .computeIfAbsent(input.name(), context.inputs())
@@ -161,6 +167,10 @@ final class BoundQuery {
 
             @Override
             public String printInput(Plan.InputRelation input) {
+                PagedRows rows = pagedInputs.get(input.name());
+                if (rows != null) {
+                    return resources.addPagedRelation(input.getOutputTypes(), rows);
+                }
                 return resources.addRelation(
                         input.getOutputTypes(), Objects.requireNonNull(inputsByName.get(input.name())));
             }

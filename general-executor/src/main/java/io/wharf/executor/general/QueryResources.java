@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import com.google.protobuf.ByteString;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
@@ -11,6 +12,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.DuckDbRelation;
+import io.wharf.executor.PagedRows;
 import io.wharf.executor.printer.JavaCall;
 import io.wharf.executor.worker.PrintedQuery;
 import io.wharf.executor.worker.WorkerConnection;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -41,6 +44,7 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     private final List<PrintedQuery.Relation> relations = new ArrayList<>();
     private final List<PrintedQuery.Callback> callbacks = new ArrayList<>();
     private final Map<Integer, Function<RowBatch, ColumnVector>> evaluatorsByCallbackIndex = new HashMap<>();
+    private final Map<Long, PagedRows> pagedRowsByRelationId = new ConcurrentHashMap<>();
     private final List<SegmentWindows> windows = new ArrayList<>();
     private volatile boolean closed;
     private volatile boolean hasSideEffects;
@@ -71,6 +75,13 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                                 .map(segment -> vectors.shareColumns(segment, columns))
                                 .toList(),
                         types.size() > columns.size()));
+    }
+
+    /** As {@link #addRelation}, for rows that the worker requests page by page. */
+    String addPagedRelation(List<SqlType> types, PagedRows rows) {
+        String sql = addSource(types, rows.getRowCount(), new PrintedQuery.Pages(rows.getPageCount()));
+        pagedRowsByRelationId.put(relations.getLast().id(), rows);
+        return sql;
     }
 
     /** See {@link SegmentWindows#splitSegments}. */
@@ -145,6 +156,19 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     }
 
     @Override
+    public CompletableFuture<WorkerMessage> startPageRead(WorkerMessage.ReadPage request) {
+        return CompletableFuture.<WorkerMessage>supplyAsync(
+                        () -> new WorkerMessage.Page(
+                                Objects.requireNonNull(pagedRowsByRelationId.get(request.relationId()))
+                                        .readPage(request.pageIndex())
+                                        .stream()
+                                        .map(ByteString::toByteArray)
+                                        .toList()),
+                        Thread::startVirtualThread)
+                .exceptionally(failure -> new WorkerMessage.Failure(QueryScans.convertFailure(failure), false));
+    }
+
+    @Override
     public void close() {
         // A request that reads the bases of partial rows ends at the flag, and releases the monitor.
         closed = true;
@@ -160,7 +184,7 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
         }
     }
 
-    private String addSource(List<SqlType> types, long rowCount, PrintedQuery.MemorySegments source) {
+    private String addSource(List<SqlType> types, long rowCount, PrintedQuery.RelationSource source) {
         long relationId = DuckDbRelation.allocateId();
         relations.add(new PrintedQuery.Relation(relationId, types, rowCount, source));
         return DuckDbRelation.formatSql(relationId);

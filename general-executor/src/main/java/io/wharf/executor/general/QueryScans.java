@@ -79,12 +79,12 @@ final class QueryScans implements AutoCloseable {
     }
 
     /** Omits the cause, whose class the worker may refuse to deserialize. */
-    private static WharfException convertFailure(Throwable failure) {
+    static WharfException convertFailure(Throwable failure) {
         if (failure instanceof CompletionException && failure.getCause() != null) {
             return convertFailure(failure.getCause());
         }
         if (!(failure instanceof WharfException error)) {
-            return new WharfException(SqlState.INTERNAL_ERROR, "the read of a scanned file failed: " + failure);
+            return new WharfException(SqlState.INTERNAL_ERROR, "the read of a query input failed: " + failure);
         }
         WharfException copy = new WharfException(error.getSqlState(), String.valueOf(error.getMessage()));
         return error.getDetail() == null ? copy : copy.withDetail(error.getDetail());

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the messages of one connection from the worker to the node. Thread-safe. */
@@ -28,6 +29,10 @@ final class NodeClient {
         sendMessage(request);
         WorkerMessage response = pendingResponse.join();
         pendingResponse = new CompletableFuture<>();
+        return castResponse(response, responseType);
+    }
+
+    private static <T extends WorkerMessage> T castResponse(WorkerMessage response, Class<T> responseType) {
         if (response instanceof WorkerMessage.Failure failure) {
             throw failure.error();
         }
@@ -36,11 +41,23 @@ final class NodeClient {
 
     /** Sends a {@link WorkerMessage.ReadFile}. The caller cancels the result if it stops waiting. */
     CompletableFuture<WorkerMessage> startRead(String path, @Nullable ByteRange range) {
+        return sendRead(readId -> new WorkerMessage.ReadFile(readId, path, range));
+    }
+
+    /** Returns the page, or throws the error that the node sends instead. */
+    WorkerMessage.Page readPage(long relationId, int pageIndex) {
+        return castResponse(
+                sendRead(readId -> new WorkerMessage.ReadPage(readId, relationId, pageIndex))
+                        .join(),
+                WorkerMessage.Page.class);
+    }
+
+    private CompletableFuture<WorkerMessage> sendRead(LongFunction<WorkerMessage> requestFactory) {
         long readId = nextReadId.getAndIncrement();
         CompletableFuture<WorkerMessage> response = new CompletableFuture<>();
         pendingReads.put(readId, response);
         var _ = response.whenComplete((_, _) -> pendingReads.remove(readId));
-        sendMessage(new WorkerMessage.ReadFile(readId, path, range));
+        sendMessage(requestFactory.apply(readId));
         return response;
     }
 

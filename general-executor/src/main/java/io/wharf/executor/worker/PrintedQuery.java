@@ -23,13 +23,18 @@ public record PrintedQuery(
     /** A vector of at least {@code minSize} values, which the worker requests unless it has cached them. */
     public record VectorReference(VectorKey key, int minSize) {}
 
-    public record Relation(long id, List<SqlType> types, long rowCount, MemorySegments source) {}
+    public record Relation(long id, List<SqlType> types, long rowCount, RelationSource source) {}
+
+    public sealed interface RelationSource {}
+
+    /** Rows that the worker requests with {@link WorkerMessage.ReadPage}. */
+    public record Pages(int pageCount) implements RelationSource {}
 
     /** DuckDB reads {@code source} as the virtual file at {@code path}. */
     public record InputFile(String path, ScannedFile source) {}
 
     /** With {@code hasAddressColumn}, a last column holds each row's address, or -1 for a deleted row */
-    public record MemorySegments(List<MemoryColumns> segments, boolean hasAddressColumn) {}
+    public record MemorySegments(List<MemoryColumns> segments, boolean hasAddressColumn) implements RelationSource {}
 
     /** Rows in memory. {@code mask} has the layout of {@link MaskVectors}, and is null if no row is deleted */
     public record MemoryColumns(

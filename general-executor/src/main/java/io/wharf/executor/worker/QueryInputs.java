@@ -31,10 +31,10 @@ final class QueryInputs implements AutoCloseable {
         try {
             for (PrintedQuery.Relation relation : query.relations()) {
                 relations.add(new DuckDbRelation(
-                        relation.id(),
-                        relation.types(),
-                        relation.rowCount(),
-                        () -> new BatchSource(streamSegments(relation.source()))));
+                        relation.id(), relation.types(), relation.rowCount(), () -> switch (relation.source()) {
+                            case PrintedQuery.MemorySegments segments -> new BatchSource(streamSegments(segments));
+                            case PrintedQuery.Pages pages -> new PageSource(node, relation, pages.pageCount());
+                        }));
             }
         } catch (RuntimeException failure) {
             close();

@@ -19,6 +19,9 @@ public final class WorkerConnection implements AutoCloseable {
 
         /** Returns without waiting. The result never fails. */
         CompletableFuture<WorkerMessage> startRead(WorkerMessage.ReadFile request);
+
+        /** As {@link #startRead}. */
+        CompletableFuture<WorkerMessage> startPageRead(WorkerMessage.ReadPage request);
     }
 
     private final WorkerProcess process;
@@ -62,6 +65,8 @@ public final class WorkerConnection implements AutoCloseable {
                 WorkerMessage message = channel.receiveMessage();
                 if (message instanceof WorkerMessage.ReadFile read) {
                     var _ = handler.startRead(read).thenAccept(response -> sendReadResult(read.readId(), response));
+                } else if (message instanceof WorkerMessage.ReadPage read) {
+                    var _ = handler.startPageRead(read).thenAccept(response -> sendReadResult(read.readId(), response));
                 } else if (message instanceof WorkerMessage.NodeRequest request) {
                     WorkerMessage response = handler.handleRequest(request);
                     if (response != null) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A message on a connection between a node and its worker. The node sends {@link StartQuery}, then {@link FetchRows}
- * until the result ends. Each gets {@link Rows} or {@link Failure}. Meanwhile the node serves each {@link NodeRequest} and {@link ReadFile}.
+ * until the result ends. Each gets {@link Rows} or {@link Failure}. Meanwhile the node serves each {@link NodeRequest}, {@link ReadFile} and {@link ReadPage}.
  * Closing the connection cancels its query.
  */
 public sealed interface WorkerMessage {
@@ -42,6 +42,11 @@ public sealed interface WorkerMessage {
 
     /** Requests {@link Bytes} of an input file, or its {@link Checksums} if {@code range} is null. Many may await their results. */
     record ReadFile(long readId, String path, @Nullable ByteRange range) implements WorkerMessage {}
+
+    /** Requests a {@link Page} of a relation. Many may await their results. */
+    record ReadPage(long readId, long relationId, int pageIndex) implements WorkerMessage {}
+
+    record Page(List<byte[]> encodedBatches) implements WorkerMessage {}
 
     /** The {@code response} may also be a {@link Failure}. It can arrive after the end of its query. */
     record ReadResult(long readId, WorkerMessage response) implements WorkerMessage {}

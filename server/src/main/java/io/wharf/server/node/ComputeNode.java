@@ -126,7 +126,8 @@ public record ComputeNode(
                 tableStorage,
                 transport,
                 address,
-                configuration.compute().distributedScanRows()));
+                configuration.compute().distributedScanRows(),
+                directory.resolve("spill")));
         LocalExecutor localExecutor = runtime.addService(new LocalExecutor(
                 scans.getExecutor(),
                 tableStorage.getFileCache(),

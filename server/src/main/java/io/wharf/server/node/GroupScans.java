@@ -9,19 +9,24 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.NodeReleases;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.distributed.DistributedExecutor;
 import io.wharf.executor.distributed.DistributedWriter;
+import io.wharf.executor.distributed.ExchangeService;
 import io.wharf.executor.distributed.PartitionedCache;
+import io.wharf.executor.distributed.QueryTaskWorker;
 import io.wharf.executor.distributed.ScanPeer;
 import io.wharf.executor.distributed.ScanSettings;
 import io.wharf.executor.distributed.ScanWorker;
 import io.wharf.executor.distributed.WriteWorker;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.TableStorage;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,23 +44,34 @@ final class GroupScans implements AutoCloseable {
     private final NodeAddress address;
     private final RpcTransport transport;
     private final RpcTransport blockTransport;
-    private final QueryExecutor executor;
+    private final ExchangeService exchanges;
+    private final QueryTaskWorker queryWorker;
+    private final DistributedExecutor executor;
     private volatile Supplier<List<ScanPeer>> peerSupplier = List::of;
 
-    /** Partial results arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
+    /** Exchanged rows arrive on a sibling of {@code nodeTransport}, so that they do not delay commits. */
     GroupScans(
             QueryExecutor singleNode,
             TableStorage tableStorage,
             RpcTransport nodeTransport,
             NodeAddress address,
-            long minRowCount) {
-        this.worker = new ScanWorker(singleNode, tableStorage, address.groupName());
+            long minRowCount,
+            Path spillDirectory) {
+        this.worker = new ScanWorker(tableStorage, address.groupName());
         this.tableStorage = tableStorage;
         this.settings = ScanSettings.createDefault(address.nodeId(), address.groupName(), minRowCount);
         this.address = address;
-        this.transport = nodeTransport.createSibling("scan", 1);
+        this.transport = nodeTransport.createSibling(
+                "scan", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8));
         this.blockTransport = nodeTransport.createSibling("blocks", 1);
-        this.executor = new DistributedExecutor(singleNode, this::listPeers, transport, settings);
+        this.exchanges = new ExchangeService(
+                settings,
+                this::listPeers,
+                transport,
+                MemoryPool.HEAP.openAccount(MemoryUse.EXCHANGE_BUFFERS),
+                spillDirectory);
+        this.queryWorker = new QueryTaskWorker(worker, singleNode, exchanges);
+        this.executor = new DistributedExecutor(queryWorker, this::listPeers, transport, settings);
     }
 
     QueryExecutor getExecutor() {
@@ -76,6 +92,7 @@ final class GroupScans implements AutoCloseable {
         WriteWorker writeWorker = new WriteWorker(worker, writeExecutor, tableStorage);
         writeWorker.registerHandler(commits.getServer());
         worker.registerHandlers(commits.getServer());
+        queryWorker.registerHandlers(commits.getServer());
         PartitionedCache cache = new PartitionedCache(
                 tableStorage.getBlockCache(), this::listPeers, blockTransport, settings, PEER_READ_TIMEOUT);
         cache.registerHandler(commits.getServer());
@@ -86,6 +103,12 @@ final class GroupScans implements AutoCloseable {
         FunctionCounter.builder("wharf.scan.parts", worker, source -> (double) source.getStartedPartCount())
                 .register(registry);
         Gauge.builder("wharf.scan.running.parts", worker::getRunningPartCount).register(registry);
+        Gauge.builder("wharf.exchange.outputs", exchanges::getOutputCount).register(registry);
+        FunctionCounter.builder(
+                        "wharf.exchange.received.bytes", exchanges, source -> (double) source.getReceivedBytes())
+                .register(registry);
+        FunctionCounter.builder("wharf.exchange.fallbacks", executor, source -> (double) source.getFallbackCount())
+                .register(registry);
         return new DistributedWriter(writeWorker, this::listPeers, transport, settings, isQuickQuery);
     }
 
