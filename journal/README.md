@@ -90,6 +90,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Catalog types and dependencies](system-catalog.md)
 - [Where owners and grants live](access-lists.md)
 - [Subscriptions](subscriptions.md)
+- [Foreign keys](foreign-keys.md)
 - [Row security](row-security.md)
 - [Sequences and dumps](sequences-and-dumps.md)
 

@@ -28,19 +28,27 @@ class MigrationTest(unittest.TestCase):
             with self.assertRaises(sa.exc.IntegrityError):
                 connection.exec_driver_sql("INSERT INTO crates VALUES (0)")
 
-    def test_django_migrates_applications_without_foreign_keys(self):
+    def test_django_migrates_its_applications(self):
         conf.settings.configure(
             DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": os.environ["PGDATABASE"]}},
-            INSTALLED_APPS=["django.contrib.contenttypes", "django.contrib.sessions", "django.contrib.sites"],
+            INSTALLED_APPS=[f"django.contrib.{name}" for name in ("admin", "auth", "contenttypes", "flatpages", "redirects", "sessions", "sites")],
             SITE_ID=5,
         )
         django.setup()
+        from django.contrib.auth.models import Group, User
         from django.contrib.sites.models import Site
 
         # It inserts the site SITE_ID, and then calls setval.
         call_command("migrate", verbosity=0)
         self.assertEqual(Site.objects.create(domain="wharf.example").id, 6)
-        call_command("migrate", "sites", "zero", verbosity=0)
+        user = User.objects.create(username="maria")
+        user.groups.add(Group.objects.create(name="analysts"))
+        with self.assertRaises(django.db.IntegrityError):
+            user.groups.add(999)
+        user.delete()
+        call_command("flush", interactive=False, verbosity=0)
+        for application in ("sites", "contenttypes"):
+            call_command("migrate", application, "zero", verbosity=0)
 
 
 if __name__ == "__main__":

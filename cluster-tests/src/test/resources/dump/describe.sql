@@ -10,6 +10,7 @@ FROM relations JOIN pg_attribute ON attrelid = oid
 WHERE relkind IN ('r', 'v') AND attnum > 0 AND NOT attisdropped ORDER BY name, attnum;
 SELECT name, conname, contype, obj_description(c.oid, 'pg_constraint')
 FROM relations r JOIN pg_constraint c ON conrelid = r.oid WHERE contype <> 'n' ORDER BY 1, 2;
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f' ORDER BY conname;
 SELECT sequencename, start_value, min_value, max_value, increment_by FROM pg_sequences ORDER BY 1;
 SELECT name, has_table_privilege('dump reader', oid, 'SELECT'), has_table_privilege('dump reader', oid, 'INSERT')
 FROM relations WHERE relkind IN ('r', 'v') ORDER BY 1;

@@ -82,3 +82,7 @@ CREATE VIEW own_tickets WITH (security_barrier, security_invoker) AS SELECT id F
 ALTER TABLE tickets RENAME team TO team_id;
 GRANT SELECT (id, team_id), UPDATE (secret) ON tickets TO "dump reader";
 GRANT SELECT ON teams, own_tickets TO PUBLIC;
+ALTER TABLE "Order Lines" ADD CONSTRAINT ordered_by FOREIGN KEY (customer_id) REFERENCES sales.customers
+    ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED;
+COMMENT ON CONSTRAINT ordered_by ON "Order Lines" IS 'The buyer';
+ALTER TABLE "Order Lines" ADD FOREIGN KEY (customer_id) REFERENCES carriers NOT VALID;

@@ -26,6 +26,7 @@ public record CommentKey(Kind kind, long tableId, String name) {
             table.listIndexNames().forEach(name -> keys.add(new CommentKey(Kind.INDEX, table.id(), name)));
             Streams.concat(
                             table.checks().stream().map(CheckConstraint::name),
+                            table.foreignKeys().stream().map(ForeignKey::name),
                             table.primaryKey().isEmpty()
                                     ? Stream.<String>empty()
                                     : Stream.of(table.getPrimaryKeyName()),

@@ -55,4 +55,9 @@ public interface SchemaCatalog {
     default Map<CommentKey, String> getComments() {
         return Map.of();
     }
+
+    /** Returns the foreign keys of the table {@code tableId}, and those that refer to it. */
+    default List<TableReference> listReferences(long tableId) {
+        return TableReference.indexReferences(this).get(tableId);
+    }
 }

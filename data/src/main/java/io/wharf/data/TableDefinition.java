@@ -28,7 +28,8 @@ public record TableDefinition(
         List<Identity> identities,
         @Nullable String keyName,
         List<IndexDefinition> indexes,
-        Map<Integer, String> comments)
+        Map<Integer, String> comments,
+        List<ForeignKey> foreignKeys)
         implements RelationDefinition {
     public TableDefinition(
             long id,
@@ -37,7 +38,19 @@ public record TableDefinition(
             List<ColumnDefinition> columns,
             List<Integer> primaryKey,
             int nextColumnId) {
-        this(id, schemaName, name, columns, primaryKey, nextColumnId, List.of(), List.of(), null, List.of(), Map.of());
+        this(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                Map.of(),
+                List.of());
     }
 
     public Optional<Identity> findIdentity(ColumnDefinition column) {
@@ -67,6 +80,19 @@ public record TableDefinition(
     /** Returns whether an index other than the primary key is unique. */
     public boolean hasUniqueIndex() {
         return !indexes.isEmpty() && indexes.stream().anyMatch(IndexDefinition::isUnique);
+    }
+
+    /** Returns the primary key or unique index on exactly {@code columnIds}, in any order. */
+    public Optional<IndexDefinition> findUniqueKey(List<Integer> columnIds) {
+        return Stream.concat(primaryKey.isEmpty() ? Stream.empty() : Stream.of(describePrimaryKey()), indexes.stream())
+                .filter(index -> index.isUnique()
+                        && !index.hasExpressions()
+                        && index.keys().size() == columnIds.size()
+                        && index.keys().stream()
+                                .map(IndexDefinition.Key::columnId)
+                                .toList()
+                                .containsAll(columnIds))
+                .findFirst();
     }
 
     /** Returns the ids below {@code nextColumnId} that no column has. */
@@ -113,7 +139,8 @@ public record TableDefinition(
                 identities,
                 keyName,
                 indexes,
-                newComments);
+                newComments,
+                foreignKeys);
     }
 
     public TableDefinition withIdentities(List<Identity> newIdentities) {
@@ -128,7 +155,8 @@ public record TableDefinition(
                 newIdentities,
                 keyName,
                 indexes,
-                comments);
+                comments,
+                foreignKeys);
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
@@ -143,7 +171,24 @@ public record TableDefinition(
                 identities,
                 keyName,
                 newIndexes,
-                comments);
+                comments,
+                foreignKeys);
+    }
+
+    public TableDefinition withForeignKeys(List<ForeignKey> newKeys) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                indexes,
+                comments,
+                newKeys);
     }
 
     public TableDefinition withId(long newId) {
@@ -158,7 +203,8 @@ public record TableDefinition(
                 identities,
                 keyName,
                 indexes,
-                comments);
+                comments,
+                foreignKeys);
     }
 
     /** The primary key keeps its name. */
@@ -175,14 +221,16 @@ public record TableDefinition(
                 identities,
                 primaryKey.isEmpty() ? null : getPrimaryKeyName(),
                 indexes,
-                comments);
+                comments,
+                foreignKeys);
     }
 
-    /** Returns a new set of the ids of the columns that the primary key or an index reads. */
+    /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads. */
     public BitSet getIndexedColumnIds() {
         BitSet columnIds = new BitSet();
         primaryKey.forEach(index -> columnIds.set(columns.get(index).id()));
         indexes.forEach(index -> index.columnIds().forEach(columnIds::set));
+        foreignKeys.forEach(key -> key.columnIds().forEach(columnIds::set));
         return columnIds;
     }
 }

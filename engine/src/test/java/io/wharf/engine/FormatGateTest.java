@@ -35,6 +35,7 @@ class FormatGateTest {
                         "CREATE POLICY p ON t USING (true)",
                         "GRANT SELECT (c) ON t TO PUBLIC",
                         "CREATE VIEW v WITH (security_invoker) AS TABLE t",
+                        "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree)",
                         "CREATE ROLE auditor BYPASSRLS")) {
                     assertThat(session.expectError(sql, "55000")).hasMessageContaining("finalize-upgrade");
                 }

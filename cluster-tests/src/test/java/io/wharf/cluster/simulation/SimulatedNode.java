@@ -129,6 +129,7 @@ final class SimulatedNode {
         repeatOperation(current, MAX_OPERATION_INTERVAL, current::runTransaction);
         repeatOperation(current, MAX_OPERATION_INTERVAL, current::runTransaction);
         repeatOperation(current, MAX_OPERATION_INTERVAL, current::scanTable);
+        repeatOperation(current, MAX_OPERATION_INTERVAL, current::changeReferences);
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::compactTable);
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::restoreTable);
         if (simulation.writesPartialRows) {

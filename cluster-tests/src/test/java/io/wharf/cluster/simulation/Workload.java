@@ -131,6 +131,16 @@ final class Workload {
         }
     }
 
+    /** Checks that a snapshot has no orphan, and commits on it, often after other transactions or a takeover. */
+    void changeReferences(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
+            Workspace workspace = ReferenceTables.stageRandomChange(snapshot.getState(), scheduler.random);
+            scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION) / 4);
+            counters.database.commitTransaction(workspace, Workspace::rebase);
+        }
+    }
+
     /** Reads every row, sometimes long after the snapshot was taken. */
     void scanTable(String databaseName) {
         CounterTable counters = openCounters(databaseName);

@@ -48,6 +48,7 @@ final class BatchValidator {
     private final NodeTailLimit nodeTailLimit;
     private final OwnedStateLimit.Share stateShare;
     private final ClusterClock clock;
+    private final RecentClaims recentClaims = new RecentClaims();
 
     /** The start version of each aborted transaction that is still within its version window, by nonce. */
     private final Map<Long, Long> abortedTransactions = new HashMap<>();
@@ -62,6 +63,7 @@ final class BatchValidator {
     }
 
     Decision decideBatch(LogHead head, List<PendingRequest> requests) {
+        recentClaims.startBatch(head.getVersion());
         Batch batch = new Batch(head);
         List<OwnerResponse> responses = new ArrayList<>(requests.size());
         for (PendingRequest request : requests) {
@@ -159,6 +161,10 @@ final class BatchValidator {
             if (refusal != null) {
                 return refusal;
             }
+            if (recentClaims.mayConflict(pending.changes().getKeyClaims())) {
+                return Responses.createResponse(
+                        Status.STALE, "concurrent commits changed the tables of its foreign keys");
+            }
             return switch (state.checkChanges(pending.changes())) {
                 case ChangeCheck.Conflict conflict -> Responses.createResponse(Status.STALE, conflict.reason());
                 case ChangeCheck.Revalidate _ ->
@@ -176,6 +182,7 @@ final class BatchValidator {
                         yield nodeTailLimit.createRefusal(reason);
                     }
                     state = newState;
+                    recentClaims.addClaims(pending.changes().getKeyClaims(), entry.getVersion());
                     stateShare.recordState(state);
                     if (!pending.sourceVersions().isEmpty()) {
                         entry.setPreviousSharingVersion(lastSharingVersion);

@@ -60,7 +60,9 @@ final class StatementChecker {
             for (SchemaChange change : schemaChange.changes()) {
                 // As in PostgreSQL, the right to drop an object includes its dependents.
                 if (!(change instanceof SchemaChange.DropRelation(long id)
-                        && statement.cascadedRelationIds().contains(id))) {
+                                && statement.cascadedRelationIds().contains(id))
+                        && !(change instanceof SchemaChange.AlterRelation(RelationDefinition altered)
+                                && statement.cascadedRelationIds().contains(altered.id()))) {
                     checkChange(change, schemaChange.commandTag());
                 }
             }

@@ -5,6 +5,7 @@ import io.wharf.data.AccessList;
 import io.wharf.data.InternalChars;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.encoding.SequenceEncoding;
 import java.util.EnumSet;
@@ -34,6 +35,9 @@ final class SchemaFeatures {
     }
 
     private static void addFeatures(RelationDefinition relation, Set<FormatFeature> features) {
+        if (relation instanceof TableDefinition table && !table.foreignKeys().isEmpty()) {
+            features.add(FormatFeature.FOREIGN_KEYS);
+        }
         if (relation instanceof ViewDefinition view && !view.options().isEmpty()) {
             features.add(FormatFeature.ROW_SECURITY);
         }

@@ -185,6 +185,10 @@ final class UtilityExecutor {
                 yield name == null ? "DEALLOCATE ALL" : "DEALLOCATE";
             }
             case Command.NoOperation(String commandTag) -> commandTag;
+            case Command.SetConstraints set -> {
+                new ConstraintCommands(session).setConstraints(set);
+                yield "SET CONSTRAINTS";
+            }
             case Command.LockTables lock -> {
                 new LockCommands(session).lockTables(lock);
                 yield "LOCK TABLE";

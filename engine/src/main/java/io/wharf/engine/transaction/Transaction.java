@@ -13,12 +13,14 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.write.DeferredChecks;
 import io.wharf.engine.write.LockingStatement;
 import io.wharf.engine.write.LoggedQuery;
 import io.wharf.engine.write.PointTransaction;
@@ -31,6 +33,7 @@ import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableVersion;
+import io.wharf.table.write.TableErrors;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -101,6 +104,7 @@ public final class Transaction {
     private final List<Integer> savedRoleCheckCounts = new ArrayList<>(0);
 
     private final TransactionLog log;
+    private final DeferredChecks deferredChecks = new DeferredChecks();
     private boolean inBlock;
     private boolean hasBulkWrite;
     private boolean committing;
@@ -353,6 +357,9 @@ public final class Transaction {
         boolean accessEdit = statement.getPlan().getCommand() instanceof AccessEdit;
         stagedOnlyAccessEdits &= accessEdit;
         stagedAccessEdit |= accessEdit;
+        if (!endsTransaction || workspace != null) {
+            deferredChecks.attachStatement(statement);
+        }
         disableCatchUpForSettings(statement.getPlan());
         try {
             boolean combinable =
@@ -491,6 +498,20 @@ public final class Transaction {
         }
     }
 
+    /** Executes SET CONSTRAINTS. {@code references} is empty for ALL. */
+    public void setConstraints(List<TableReference> references, boolean deferred) {
+        deferredChecks.setModes(references, deferred);
+        if (!deferred && deferredChecks.hasPendingChecks()) {
+            DatabaseSnapshot _ = takeSnapshot(true);
+            deferredChecks.checkImmediateKeys(getWorkspace());
+        }
+    }
+
+    /** Returns the action that undoes each later SET CONSTRAINTS. */
+    Runnable saveConstraintModes() {
+        return deferredChecks.saveModes();
+    }
+
     boolean hasUnsavedChanges() {
         return !savedChanges.isEmpty() && savedChanges.getLast() != workspace;
     }
@@ -527,13 +548,16 @@ public final class Transaction {
             return;
         }
         roleChecks.values().forEach(Runnable::run);
+        if (deferredChecks.hasPendingChecks() && canAdvanceSnapshot()) {
+            advanceSnapshot(true);
+        }
         if (!hasBulkWrite && workspace.isBulk()) {
             // While its files are announced, the transaction may run again on this node's head.
             database.confirmHead();
         }
         if (!triedCombining && isCombinable(log.getWrites()) && log.allowsRerun()) {
             log.getWrites().forEach(WriteStatement::resumeStatement);
-            if (database.commitCombined(new PointTransaction(log.getWrites(), workspace, log::rerunWrites))) {
+            if (database.commitCombined(new PointTransaction(log.getWrites(), workspace, this::rerunCombined))) {
                 return;
             }
             // The statements may have run again, so their outcomes no longer describe the workspace.
@@ -566,11 +590,23 @@ public final class Transaction {
         }
     }
 
+    /** A shared commit runs no deferred check, so a run that defers one leaves its batch through the error. */
+    private Workspace rerunCombined(Workspace start) {
+        Workspace changed = log.rerunWrites(start);
+        if (deferredChecks.hasPendingChecks()) {
+            throw TableErrors.createSerializationFailure("a deferred constraint");
+        }
+        return changed;
+    }
+
     private Workspace rebaseCommit(Workspace changes, DatabaseState newer) {
-        return rebaseChanges(changes, newer, isImplicitWriteBatch());
+        Workspace rebased = rebaseChanges(changes, newer, isImplicitWriteBatch());
+        deferredChecks.checkAllKeys(changes.getSnapshot(), rebased.getSnapshot());
+        return rebased;
     }
 
     private void commitWorkspace(Workspace changes, Rebaser rebaser) {
+        deferredChecks.checkAllKeys(changes.getBase(), changes.getSnapshot());
         database.commitWorkspace(changes, rebaser);
         if (stagedAccessEdit) {
             // A revocation applies to the other sessions of this node before it is acknowledged.
@@ -600,6 +636,7 @@ public final class Transaction {
 
     private boolean isCombinable(List<WriteStatement> statements) {
         return !combiningDisabled
+                && !deferredChecks.hasPendingChecks()
                 && !database.hasLocks()
                 && log.hasOnlyWrites()
                 && isolationLevel != IsolationLevel.SERIALIZABLE

@@ -23,7 +23,11 @@ public final class TransactionManager {
     private static final long GUARANTEED_SAVEPOINT_BYTES = 8 << 10;
 
     private record Savepoint(
-            String name, boolean readOnly, SessionSettings.State settings, Runnable rollbackAction, long sizeBytes) {}
+            String name,
+            boolean readOnly,
+            SessionSettings.State settings,
+            List<Runnable> rollbackActions,
+            long sizeBytes) {}
 
     /** Learns how each transaction ends. */
     public interface Listener {
@@ -173,7 +177,11 @@ public final class TransactionManager {
         }
         current.saveChanges();
         savepoints.add(new Savepoint(
-                name, current.isReadOnly(), settings.getState(), listener.createRollbackAction(), sizeBytes));
+                name,
+                current.isReadOnly(),
+                settings.getState(),
+                List.of(listener.createRollbackAction(), current.saveConstraintModes()),
+                sizeBytes));
     }
 
     public void releaseSavepoint(String name) {
@@ -191,7 +199,7 @@ public final class TransactionManager {
         removeSavepoints(findSavepointIndex(name) + 1);
         refusedSavepointName = null;
         Savepoint savepoint = savepoints.getLast();
-        savepoint.rollbackAction().run();
+        savepoint.rollbackActions().forEach(Runnable::run);
         status = TransactionStatus.IN_TRANSACTION;
         getTransaction().restoreChanges(savepoints.size() - 1, savepoint.readOnly());
         settings.restoreState(savepoint.settings());

@@ -9,6 +9,7 @@ import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Stages the rows of a {@link Write#changes} query in a workspace, and collects the RETURNING rows. */
 final class ChangeApplier implements AutoCloseable {
@@ -18,6 +19,7 @@ final class ChangeApplier implements AutoCloseable {
     private final WriteReservation reservation;
     private final StatementScope scope;
     private final List<RowBatch> returnedRows = new ArrayList<>();
+    private @Nullable ChangedKeys changedKeys;
 
     ChangeApplier(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
         this.reservation = reservation;
@@ -38,6 +40,11 @@ final class ChangeApplier implements AutoCloseable {
         writer.getTableWriter().extendInlineLimit();
     }
 
+    /** Adds the later changes to {@code keys}, unless it is null. */
+    void recordKeys(@Nullable ChangedKeys keys) {
+        changedKeys = keys;
+    }
+
     /** Applies all of {@code changes}, and closes the stream. */
     void applyChanges(RowStream changes) {
         try (changes) {
@@ -51,6 +58,9 @@ final class ChangeApplier implements AutoCloseable {
         scope.getCancellation().throwIfCancelled();
         RowBatch changes = writer.deleteOldRows(batch);
         reservation.addChanges(changes.getSizeBytes(), scope.getCancellation());
+        if (changedKeys != null) {
+            changedKeys.addChanges(changes, reservation);
+        }
         RowBatch returned = writer.insertNewRows(changes);
         if (returned != null) {
             reservation.addRetainedRows(returned.getSizeBytes());

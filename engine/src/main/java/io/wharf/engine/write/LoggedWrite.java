@@ -39,6 +39,9 @@ public final class LoggedWrite implements LoggedStatement {
     private @Nullable InsertedRows copiedRows;
 
     private @Nullable KeyRecomputation recomputation;
+    /** The last result of {@link #recomputation}. */
+    private @Nullable Workspace lastRecomputed;
+
     private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
 
@@ -89,6 +92,7 @@ public final class LoggedWrite implements LoggedStatement {
     public void releaseSnapshot() {
         run = null;
         recomputation = null;
+        lastRecomputed = null;
         statement.releaseSnapshot();
     }
 
@@ -133,11 +137,16 @@ public final class LoggedWrite implements LoggedStatement {
         if (!write.arbiterNames().isEmpty()) {
             return rerunStatement(before, () -> null, "has ON CONFLICT on a unique index other than the primary key");
         }
+        if (statement.hasReferentialActions()) {
+            return rerunStatement(before, () -> null, "changes rows through a foreign key");
+        }
         SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;
         try {
             current.advanceTo(before.getSnapshot());
             result = recomputeKeys(write, run, current, before);
+            statement.checkReferences(Objects.requireNonNullElse(lastRecomputed, run.after), result.workspace());
+            lastRecomputed = result.workspace();
         } catch (RerunRequiredException e) {
             return rerunStatement(
                     before,
@@ -167,6 +176,7 @@ public final class LoggedWrite implements LoggedStatement {
                 new ChangeApplier(write, before, statement.getReservation(), statement.getScope())) {
             rows.forEachBatch(applier::reinsertRows);
             Workspace after = applier.finishChanges();
+            statement.checkReferences(before, after);
             recordRun(before, after);
             return after;
         } finally {
@@ -223,6 +233,7 @@ public final class LoggedWrite implements LoggedStatement {
     private void recordRun(Workspace before, Workspace after) {
         run = keepsRun ? new Run(before, after) : null;
         recomputation = null;
+        lastRecomputed = null;
         if (statement.getPlan().getCommand() instanceof Command.CopyFrom copy) {
             copiedRows = new InsertedRows(
                     before,

@@ -4,6 +4,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableReference;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.incremental.PlanRunner;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,10 @@ public final class WriteStatement {
 
     /** Whether this point write has rows that are too large to be held at once, so that it streams them from its query. */
     private boolean hasWideRows;
+    /** Returns true if the transaction takes over the check of a foreign key. */
+    private BiPredicate<TableReference, ReferenceChecker> deferral = (_, _) -> false;
+    /** Whether the last run has changed rows through a foreign key, or may have updated a key that has an action. */
+    private boolean hasReferentialActions;
 
     /** {@code plan} may be stale. {@code copyInput} is present for COPY FROM. */
     public WriteStatement(
@@ -253,6 +259,54 @@ public final class WriteStatement {
 
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
     Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
+        Write write = CommandQueries.findWrite(plan.getCommand());
+        ChangedKeys changedKeys = write == null ? null : ChangedKeys.createIfNeeded(write, workspace.getSnapshot());
+        Workspace changed = runCommand(workspace, changes, changedKeys);
+        hasReferentialActions = changedKeys != null;
+        if (write != null && lastSchemaChange == null) {
+            List<TableReference> references = changed.getSnapshot()
+                    .getCatalog()
+                    .listReferences(write.table().id());
+            if (references.isEmpty()) {
+                return changed;
+            }
+            if (batch != null
+                    && (changedKeys != null
+                            || references.stream()
+                                    .anyMatch(reference -> reference.child().id()
+                                            == reference.parent().id()))) {
+                // The results depend on the order of the executions, which run one by one after this error.
+                throw WharfException.createUnsupported("a batch that changes both sides of a foreign key");
+            }
+            Workspace written = changed;
+            changed = new ReferentialActions(new ReferenceChecker(executor, scope), reservation, written)
+                    .runActions(new ReferentialActions.AppliedWrite(
+                            write, changedKeys, workspace.getSnapshot(), written.getSnapshot()));
+            hasReferentialActions |= changed != written;
+        }
+        checkReferences(workspace, changed);
+        return changed;
+    }
+
+    void setDeferral(BiPredicate<TableReference, ReferenceChecker> newDeferral) {
+        deferral = newDeferral;
+    }
+
+    boolean hasReferentialActions() {
+        return hasReferentialActions;
+    }
+
+    /** Throws 23503 if {@code after} violates a foreign key that {@code before} satisfies. DDL defers no check. */
+    void checkReferences(Workspace before, Workspace after) {
+        ReferenceChecker checker = new ReferenceChecker(executor, scope);
+        for (TableReference reference : after.listChangedReferences(before)) {
+            if (lastSchemaChange != null || !deferral.test(reference, checker)) {
+                checker.checkReference(reference, before.getSnapshot(), after.getSnapshot());
+            }
+        }
+    }
+
+    private Workspace runCommand(Workspace workspace, @Nullable RowBatch changes, @Nullable ChangedKeys changedKeys) {
         if (changes == null) {
             snapshotChange = null;
         }
@@ -289,7 +343,7 @@ public final class WriteStatement {
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
         Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
-        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
+        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery && changedKeys == null
                 ? splitter.splitWrite(
                         Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of()))
                 : Optional.empty();
@@ -306,6 +360,7 @@ public final class WriteStatement {
             }
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
+            applier.recordKeys(changedKeys);
             if (evaluated != null) {
                 applier.applyChanges(
                         executor.prepareQuery(evaluated.changes()).execute(scope.createContext(source, Map.of())));

@@ -1,6 +1,7 @@
 package io.wharf.sql.ast;
 
 import io.wharf.data.CommentKey;
+import io.wharf.data.ForeignKey;
 import io.wharf.data.Identity;
 import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
@@ -35,7 +36,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             List<UniqueElement> uniqueConstraints,
             @Nullable SourceExpression defaultClause,
             @Nullable IdentityClause identity,
-            List<CheckElement> checks)
+            List<CheckElement> checks,
+            List<ForeignKeyElement> foreignKeys)
             implements TableElement {}
 
     record IdentityClause(
@@ -99,6 +101,26 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             boolean nullsNotDistinct,
             int offset)
             implements TableElement, Alteration {}
+
+    /** {@code parentColumnNames} is empty for the parent's primary key. See {@link ForeignKey}. */
+    record ForeignKeyElement(
+            @Nullable String name,
+            List<Identifier> columnNames,
+            QualifiedName parentName,
+            List<Identifier> parentColumnNames,
+            boolean matchesFull,
+            ForeignKey.Action onDelete,
+            ForeignKey.Action onUpdate,
+            List<Identifier> resetColumnNames,
+            ConstraintAttributes attributes)
+            implements TableElement, Alteration {}
+
+    /** A null field is an attribute that the text omits. */
+    record ConstraintAttributes(ForeignKey.@Nullable Deferral deferral, ForeignKey.@Nullable State state) {}
+
+    record AlterConstraint(String constraintName, ConstraintAttributes attributes) implements Alteration {}
+
+    record ValidateConstraint(String constraintName) implements Alteration {}
 
     record UniqueUsingIndex(@Nullable String name, String indexName) implements TableElement, Alteration {}
 
@@ -183,7 +205,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
 
     record RenameIndex(QualifiedName name, boolean ifExists, String newName) implements SchemaSyntax {}
 
-    record DropIndex(List<QualifiedName> names, boolean ifExists) implements SchemaSyntax {}
+    record DropIndex(List<QualifiedName> names, boolean ifExists, boolean cascade) implements SchemaSyntax {}
 
     /** COMMENT ON a relation of {@code kind}, or else on its column {@code columnName}. An empty text removes the comment. */
     record Comment(
@@ -199,7 +221,7 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     record ObjectComment(CommentKey.Kind kind, String name, QualifiedName relationName, String text)
             implements SchemaSyntax {}
 
-    record Truncate(List<QualifiedName> names, boolean restartsIdentities) implements SchemaSyntax {}
+    record Truncate(List<QualifiedName> names, boolean restartsIdentities, boolean cascade) implements SchemaSyntax {}
 
     record Alter(ObjectKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
             implements SchemaSyntax {}

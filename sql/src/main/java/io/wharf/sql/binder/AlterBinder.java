@@ -76,12 +76,22 @@ final class AlterBinder {
         if (alter.alterations().getFirst() instanceof SchemaSyntax.RenameConstraint rename) {
             return CommentBinder.keepComments(catalog, change, rename.constraintName(), rename.newName());
         }
+        change = ForeignKeyChanges.completeChanges(
+                context, change, alter.alterations().stream().allMatch(AlterBinder::allowsCascade));
         return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
     }
 
     private static ViewDefinition setViewOptions(ViewDefinition view, Map<ViewDefinition.Option, Boolean> values) {
         return view.withOptions(
                 Sets.filter(Sets.union(view.options(), values.keySet()), option -> values.getOrDefault(option, true)));
+    }
+
+    private static boolean allowsCascade(SchemaSyntax.Alteration alteration) {
+        return switch (alteration) {
+            case SchemaSyntax.DropColumn drop -> drop.cascade();
+            case SchemaSyntax.DropConstraint drop -> drop.cascade();
+            default -> true;
+        };
     }
 
     private RelationDefinition moveToSchema(RelationDefinition relation, String schemaName) {
@@ -161,6 +171,10 @@ final class AlterBinder {
                 case SchemaSyntax.SetNotNull set -> builder.setNotNull(set.columnName(), set.notNull());
                 case SchemaSyntax.PrimaryKeyElement key -> builder.setPrimaryKey(key);
                 case SchemaSyntax.UniqueElement unique -> builder.addUniqueConstraints(List.of(unique));
+                case SchemaSyntax.ForeignKeyElement key -> new ForeignKeyBinder(context, builder).addKey(key);
+                case SchemaSyntax.AlterConstraint change -> new ForeignKeyBinder(context, builder).alterKey(change);
+                case SchemaSyntax.ValidateConstraint(String name) ->
+                    new ForeignKeyBinder(context, builder).validateConstraint(name);
                 case SchemaSyntax.UniqueUsingIndex unique -> builder.adoptIndex(unique);
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
                 case SchemaSyntax.RenameRelation _,
@@ -185,7 +199,8 @@ final class AlterBinder {
             case SchemaSyntax.SetDefault set when set.defaultClause() == null -> 0;
             case SchemaSyntax.SetNotNull set when !set.notNull() -> 0;
             case SchemaSyntax.SetType _ -> 1;
-            case SchemaSyntax.CheckElement _ -> 3;
+            case SchemaSyntax.CheckElement _, SchemaSyntax.ForeignKeyElement _ -> 3;
+            case SchemaSyntax.AlterConstraint _, SchemaSyntax.ValidateConstraint _ -> 4;
             default -> 2;
         };
     }
@@ -216,6 +231,7 @@ final class AlterBinder {
                 .findIdentity(column)
                 .ifPresent(identity -> typeChanges.fillColumn(column, Identities.createNextValue(column, identity)));
         builder.addUniqueConstraints(add.column().uniqueConstraints());
+        add.column().foreignKeys().forEach(new ForeignKeyBinder(context, builder)::addKey);
         SchemaSyntax.SourceExpression clause = add.column().defaultClause();
         if (clause != null) {
             Expression expression = WriteTarget.bindDefault(context, clause.expression(), column);
@@ -277,7 +293,9 @@ final class AlterBinder {
     }
 
     private void dropConstraint(TableDefinition table, TableBuilder builder, SchemaSyntax.DropConstraint drop) {
-        if (builder.dropCheck(drop.constraintName()) || builder.dropUniqueConstraint(drop.constraintName())) {
+        if (builder.dropCheck(drop.constraintName())
+                || builder.dropUniqueConstraint(drop.constraintName())
+                || builder.getForeignKeys().removeIf(key -> key.name().equals(drop.constraintName()))) {
             return;
         }
         if (builder.hasPrimaryKey() && drop.constraintName().equals(table.getPrimaryKeyName())) {

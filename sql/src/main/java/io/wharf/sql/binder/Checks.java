@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.ForeignKey;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Defines CHECK constraints, and adds their evaluation to the plans of writes. */
 final class Checks {
@@ -38,8 +40,10 @@ final class Checks {
         List<ColumnDefinition> columns = Expressions.getReferencedSymbols(condition).stream()
                 .map(symbol -> table.columns().get(symbols.indexOf(symbol)))
                 .toList();
-        Set<String> usedNames =
-                table.checks().stream().map(CheckConstraint::name).collect(Collectors.toSet());
+        Set<String> usedNames = Stream.concat(
+                        table.checks().stream().map(CheckConstraint::name),
+                        table.foreignKeys().stream().map(ForeignKey::name))
+                .collect(Collectors.toSet());
         String name = element.name();
         if (name == null) {
             name = ObjectNames.generateName(

@@ -8,6 +8,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.ForeignKey;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -33,6 +34,7 @@ final class CloneBinder {
 
     private final BindContext context;
     private final SchemaCatalog catalog;
+    private final List<String> notices = new ArrayList<>();
 
     CloneBinder(BindContext context) {
         this.context = context;
@@ -61,7 +63,7 @@ final class CloneBinder {
             checkViews(past, table);
             List<SchemaChange> changes = new ArrayList<>(List.of(
                     new SchemaChange.TruncateTable(table.id()),
-                    new SchemaChange.AlterRelation(copyDefinition(past, table))));
+                    new SchemaChange.AlterRelation(restoreForeignKeys(past, copyDefinition(past, table)))));
             changes.addAll(restoreOwnedSequences(source, table));
             AccessKey key = new AccessKey.Relation(table.id());
             if (table.id() != past.id()) {
@@ -71,8 +73,7 @@ final class CloneBinder {
                         catalog.getAccessLists().get(key),
                         new AccessList(findOwner(catalog, table).orElse(null), Map.of())));
             }
-            return new Command.CloneTable(
-                    new Command.ChangeSchema(RESTORE_TAG, changes, List.of()), source.scanId(), table.id());
+            return new Command.CloneTable(createRestore(changes), source.scanId(), table.id());
         }
         if (current != null) {
             throw CreateBinder.createDuplicateRelationError(past.name())
@@ -84,11 +85,33 @@ final class CloneBinder {
                 List.of(past.schemaName(), past.name()), restore.source().name().offset());
         TableDefinition target =
                 copyDefinition(past, creator.defineEmptyTable(new SchemaSyntax.NewRelation(name, false, false)));
-        List<SchemaChange> changes = new ArrayList<>(
-                creator.createRelation(RESTORE_TAG, target, false).changes());
+        List<SchemaChange> changes =
+                new ArrayList<>(creator.createRelation(RESTORE_TAG, restoreForeignKeys(past, target), false)
+                        .changes());
         changes.addAll(restoreOwnedSequences(source, target));
-        return new Command.CloneTable(
-                new Command.ChangeSchema(RESTORE_TAG, changes, List.of()), source.scanId(), target.id());
+        return new Command.CloneTable(createRestore(changes), source.scanId(), target.id());
+    }
+
+    private Command.ChangeSchema createRestore(List<SchemaChange> changes) {
+        return ForeignKeyChanges.completeChanges(
+                context, new Command.ChangeSchema(RESTORE_TAG, changes, notices), false);
+    }
+
+    /** Returns {@code target} with those foreign keys of {@code past} whose unique keys still exist. */
+    private TableDefinition restoreForeignKeys(TableDefinition past, TableDefinition target) {
+        List<ForeignKey> keys = new ArrayList<>();
+        for (ForeignKey key : past.foreignKeys()) {
+            if (key.parentId() == past.id()) {
+                keys.add(key.withParentId(target.id()));
+            } else if (catalog.findRelation(key.parentId()).orElse(null) instanceof TableDefinition parent
+                    && parent.findUniqueKey(key.parentColumnIds()).isPresent()) {
+                keys.add(key);
+            } else {
+                notices.add("constraint \"%s\" is not restored, because the key that it refers to has been dropped"
+                        .formatted(key.name()));
+            }
+        }
+        return target.withForeignKeys(List.copyOf(keys));
     }
 
     /** Recreates the dropped sequences that {@code source} owned. Each keeps its id, to which defaults refer, and its counter. */
@@ -195,7 +218,8 @@ final class CloneBinder {
                                 .toList(),
                         keepsNames ? source.keyName() : ObjectNames.generateName(target.name(), "", "pkey", isUsed),
                         keepsNames ? source.indexes() : List.of(),
-                        source.comments()));
+                        source.comments(),
+                        List.of()));
         if (!keepsNames) {
             source.indexes().forEach(index -> IndexBinder.addUnnamedIndex(catalog, builder, index));
         }

@@ -141,6 +141,7 @@ final class CreateBinder {
         }
 
         List<SchemaSyntax.PrimaryKeyElement> keys = new ArrayList<>();
+        List<SchemaSyntax.ForeignKeyElement> foreignKeys = new ArrayList<>();
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         List<SchemaSyntax.UniqueElement> uniqueConstraints = new ArrayList<>();
         for (SchemaSyntax.TableElement element : create.elements()) {
@@ -148,9 +149,11 @@ final class CreateBinder {
                 case SchemaSyntax.ColumnElement column -> {
                     builder.addColumn(column);
                     checks.addAll(column.checks());
+                    foreignKeys.addAll(column.foreignKeys());
                     uniqueConstraints.addAll(column.uniqueConstraints());
                 }
                 case SchemaSyntax.CheckElement check -> checks.add(check);
+                case SchemaSyntax.ForeignKeyElement key -> foreignKeys.add(key);
                 case SchemaSyntax.LikeElement like -> copyColumns(like, builder);
                 case SchemaSyntax.PrimaryKeyElement key -> keys.add(key);
                 case SchemaSyntax.UniqueElement unique -> uniqueConstraints.add(unique);
@@ -162,7 +165,9 @@ final class CreateBinder {
         checks.forEach(builder::addCheck);
         keys.forEach(builder::setPrimaryKey);
         builder.addUniqueConstraints(uniqueConstraints);
-        return createRelation("CREATE TABLE", builder.build(), false);
+        foreignKeys.forEach(new ForeignKeyBinder(context, builder)::addKey);
+        return ForeignKeyChanges.completeChanges(
+                context, createRelation("CREATE TABLE", builder.build(), false), false);
     }
 
     private void copyColumns(SchemaSyntax.LikeElement like, TableBuilder builder) {

@@ -98,6 +98,7 @@ final class DropBinder {
                 "DROP " + drop.kind(),
                 drop.kind() == ObjectKind.SCHEMA ? dropSchemas(drop) : dropRelations(drop),
                 notices);
+        ddl = ForeignKeyChanges.completeChanges(context, ddl, drop.cascade());
         return drop.cascade() ? new PolicyBinder(context).dropDependentPolicies(ddl) : ddl;
     }
 
@@ -162,7 +163,8 @@ final class DropBinder {
                 .toList();
         tables.forEach(table -> checkKind(table, ObjectKind.TABLE));
         List<SchemaChange> changes = new ArrayList<>();
-        for (RelationDefinition relation : tables) {
+        for (RelationDefinition relation :
+                ForeignKeyChanges.addTruncatedChildren(catalog, tables, truncate.cascade())) {
             changes.add(new SchemaChange.TruncateTable(relation.id()));
             if (truncate.restartsIdentities()) {
                 changes.addAll(new SequenceBinder(context).restartOwnedSequences(relation));

@@ -190,7 +190,7 @@ final class IndexBinder {
             findTable(name, drop.ifExists(), SqlState.UNDEFINED_OBJECT)
                     .ifPresent(table -> editTable(table).dropIndex(name.getLastPart()));
         }
-        return createCommand("DROP INDEX");
+        return ForeignKeyChanges.completeChanges(context, createCommand("DROP INDEX"), drop.cascade());
     }
 
     List<TableDefinition> resolveReindexTargets(Command.Reindex command) {

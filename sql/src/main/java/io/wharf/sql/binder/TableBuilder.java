@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.ForeignKey;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SequenceDefinition;
@@ -42,6 +43,7 @@ final class TableBuilder {
     private final List<CheckConstraint> checks;
     private final List<Identity> identities;
     private final List<IndexDefinition> indexes;
+    private final List<ForeignKey> foreignKeys;
     private final Map<Integer, String> comments;
     private List<Integer> keyColumnIds;
     private @Nullable String keyName;
@@ -57,6 +59,7 @@ final class TableBuilder {
                 .map(index -> original.columns().get(index).id())
                 .toList();
         this.indexes = new ArrayList<>(original.indexes());
+        this.foreignKeys = new ArrayList<>(original.foreignKeys());
         this.comments = new HashMap<>(original.comments());
         this.keyName = original.primaryKey().isEmpty() ? null : original.getPrimaryKeyName();
         this.nextColumnId = original.nextColumnId();
@@ -78,7 +81,13 @@ final class TableBuilder {
                 List.copyOf(identities),
                 keyName,
                 List.copyOf(indexes),
-                Map.copyOf(comments));
+                Map.copyOf(comments),
+                List.copyOf(foreignKeys));
+    }
+
+    /** Returns the mutable list of the foreign keys. */
+    List<ForeignKey> getForeignKeys() {
+        return foreignKeys;
     }
 
     String getSchemaName() {
@@ -259,6 +268,7 @@ final class TableBuilder {
         ColumnDefinition column = getColumn(name);
         columns.remove(column);
         comments.remove(column.id());
+        foreignKeys.removeIf(key -> key.columnIds().contains(column.id()));
         indexes.removeIf(index -> index.columnIds().contains(column.id()));
         checks.removeIf(check -> check.columnIds().contains(column.id()));
         identities.removeIf(identity -> identity.columnId() == column.id());
@@ -460,7 +470,8 @@ final class TableBuilder {
     }
 
     private void checkNotCheckName(String name) {
-        if (checks.stream().anyMatch(check -> check.name().equals(name))) {
+        if (checks.stream().anyMatch(check -> check.name().equals(name))
+                || foreignKeys.stream().anyMatch(key -> key.name().equals(name))) {
             throw new WharfException(
                     SqlState.DUPLICATE_OBJECT,
                     "constraint \"" + name + "\" for relation \"" + original.name() + "\" already exists");
@@ -511,12 +522,18 @@ final class TableBuilder {
         indexes.removeIf(index -> index.name().equals(name));
     }
 
-    void renameConstraint(String name, String newName) {
-        List<String> names = Streams.concat(
+    /** Returns the names of the constraints other than NOT NULL. */
+    List<String> listConstraintNames() {
+        return Streams.concat(
                         Stream.ofNullable(keyName),
                         listUniqueConstraintNames().stream(),
-                        checks.stream().map(CheckConstraint::name))
+                        checks.stream().map(CheckConstraint::name),
+                        foreignKeys.stream().map(ForeignKey::name))
                 .toList();
+    }
+
+    void renameConstraint(String name, String newName) {
+        List<String> names = listConstraintNames();
         if (!names.contains(name) && findNotNullColumn(name).isEmpty()) {
             throw new WharfException(
                     SqlState.UNDEFINED_OBJECT,
@@ -530,6 +547,7 @@ final class TableBuilder {
         } else if (!names.contains(name)) {
             replaceColumn(findNotNullColumn(name).orElseThrow().name(), column -> column.withNotNullName(newName));
         }
+        foreignKeys.replaceAll(key -> key.name().equals(name) ? key.withName(newName) : key);
         checks.replaceAll(check ->
                 check.name().equals(name) ? new CheckConstraint(newName, check.sql(), check.columnIds()) : check);
     }

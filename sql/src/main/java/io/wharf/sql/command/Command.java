@@ -111,6 +111,9 @@ public sealed interface Command
     /** A statement about objects that no session can have, such as UNLISTEN. */
     record NoOperation(String commandTag) implements Utility {}
 
+    /** {@code names} is empty for ALL. Each is the list of its dot-separated parts. */
+    record SetConstraints(List<List<String>> names, boolean deferred) implements Utility {}
+
     /** SET TRANSACTION SNAPSHOT. */
     record ImportSnapshot(String snapshotId) implements Utility {}
 

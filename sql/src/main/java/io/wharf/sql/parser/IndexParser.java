@@ -73,7 +73,6 @@ final class IndexParser {
         tokens.accept("concurrently");
         boolean ifExists = tokens.accept("if", "exists");
         List<QualifiedName> names = tokens.parseList(tokens::parseQualifiedName);
-        tokens.acceptAny("cascade", "restrict");
-        return new SchemaSyntax.DropIndex(names, ifExists);
+        return new SchemaSyntax.DropIndex(names, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
     }
 }

@@ -260,9 +260,7 @@ final class SchemaParser {
         tokens.accept("table");
         List<QualifiedName> names = tokens.parseList(queries.getFromParser()::parseTableName);
         boolean restartsIdentities = !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
-        // No table has foreign keys, so CASCADE has no effect.
-        elements.parseCascade();
-        return new SchemaSyntax.Truncate(names, restartsIdentities);
+        return new SchemaSyntax.Truncate(names, restartsIdentities, elements.parseCascade());
     }
 
     private String parseCommentText() {

@@ -210,11 +210,14 @@ final class SessionParser {
                             tokens.expectKind(TokenKind.STRING).text())
                     : new Command.SetTransaction(parseTransactionMode(), false);
         }
-        // No constraint is deferrable.
-        if (tokens.accept("constraints", "all", "immediate") || tokens.accept("constraints", "all", "deferred")) {
-            return new Command.NoOperation("SET CONSTRAINTS");
+        if (tokens.accept("constraints")) {
+            List<List<String>> names = tokens.accept("all")
+                    ? List.of()
+                    : tokens.parseList(() -> tokens.parseQualifiedName().parts());
+            boolean deferred = tokens.isAt("deferred");
+            tokens.expect(deferred ? "deferred" : "immediate");
+            return new Command.SetConstraints(names, deferred);
         }
-        tokens.rejectFeature("SET CONSTRAINTS with a name", "constraints");
         if (tokens.accept("session", "authorization", "default")) {
             return new Command.SetSetting("role", List.of("none"), local);
         }

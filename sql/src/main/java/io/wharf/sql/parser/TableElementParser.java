@@ -71,7 +71,6 @@ final class TableElementParser {
     private @Nullable String parseConstraintPrefix() {
         String name = tokens.accept("constraint") ? tokens.parseName() : null;
 
-        tokens.rejectFeature("a FOREIGN KEY constraint", "foreign", "references");
         tokens.rejectFeature("an exclusion constraint", "exclude");
         return name;
     }
@@ -108,6 +107,9 @@ final class TableElementParser {
         if (tokens.accept("check")) {
             return parseCheck(name);
         }
+        if (tokens.accept("foreign", "key")) {
+            return new ForeignKeyParser(tokens).parseReferences(name, parseKeyColumns(), true);
+        }
         if (tokens.accept("unique", "using", "index")) {
             SchemaSyntax.UniqueUsingIndex constraint = new SchemaSyntax.UniqueUsingIndex(name, tokens.parseName());
             parseConstraintSuffix();
@@ -130,6 +132,9 @@ final class TableElementParser {
 
     private List<Identifier> parseKeyColumns() {
         return tokens.parseParenthesizedList(() -> {
+            if (tokens.peek(1).isIdentifier()) {
+                tokens.rejectFeature("PERIOD", "period");
+            }
             Identifier column = tokens.parseIdentifier();
             tokens.rejectFeature("WITHOUT OVERLAPS", "without");
             return column;
@@ -144,6 +149,7 @@ final class TableElementParser {
                 serialType != null ? new SchemaSyntax.IdentityClause(Identity.Kind.SERIAL, 1, 1) : null;
         List<SchemaSyntax.CheckElement> checks = new ArrayList<>();
         tokens.rejectFeature("a storage option of a column", "storage", "compression");
+        List<SchemaSyntax.ForeignKeyElement> foreignKeys = new ArrayList<>();
         boolean notNull = false;
         String notNullName = null;
         boolean nullable = false;
@@ -156,6 +162,8 @@ final class TableElementParser {
             String constraintName = parseConstraintPrefix();
             if (tokens.accept("check")) {
                 checks.add(parseCheck(constraintName));
+            } else if (tokens.isAt("references")) {
+                foreignKeys.add(new ForeignKeyParser(tokens).parseReferences(constraintName, List.of(name), false));
             } else if (identity == null && tokens.accept("generated")) {
                 identity = new IdentityParser(tokens).parseIdentityClause();
             } else if (tokens.accept("not", "null")) {
@@ -206,7 +214,8 @@ final class TableElementParser {
                 uniqueConstraints,
                 defaultClause,
                 identity,
-                checks);
+                checks,
+                foreignKeys);
     }
 
     /** Returns whether only ASCII characters are letters in the collation. */
@@ -257,7 +266,12 @@ final class TableElementParser {
                     ? new SchemaSyntax.DropConstraint(name, ifExists, cascade)
                     : new SchemaSyntax.DropColumn(name, ifExists, cascade);
         }
-        if (tokens.isAt("alter", "constraint") || !tokens.accept("alter")) {
+        if (tokens.accept("validate", "constraint")) {
+            return new SchemaSyntax.ValidateConstraint(tokens.parseName());
+        } else if (tokens.accept("alter", "constraint")) {
+            return new SchemaSyntax.AlterConstraint(
+                    tokens.parseName(), new ForeignKeyParser(tokens).parseAttributes(false));
+        } else if (!tokens.accept("alter")) {
             throw createUnsupportedAction("ALTER TABLE");
         }
         tokens.accept("column");

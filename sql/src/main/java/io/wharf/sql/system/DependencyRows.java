@@ -8,6 +8,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.binder.ViewTexts;
 import io.wharf.sql.parser.SequenceReferences;
@@ -54,6 +55,7 @@ final class DependencyRows {
                 table.checks().forEach(check -> addCheck(table, check));
                 table.indexes().forEach(index -> addIndex(table, index));
                 addPrimaryKey(table);
+                catalog.listReferences(table.id()).forEach(this::addForeignKey);
             }
         }
     }
@@ -111,6 +113,19 @@ final class DependencyRows {
             addRow(constraint, getColumnAddress(table, columnId), AUTOMATIC);
             addRow(constraint, getColumnAddress(table, columnId), NORMAL);
         }
+    }
+
+    private void addForeignKey(TableReference reference) {
+        ObjectAddress constraint = new ObjectAddress("pg_constraint", oids.getForeignKeyOid(reference), 0);
+        reference
+                .key()
+                .columnIds()
+                .forEach(id -> addRow(constraint, getColumnAddress(reference.child(), id), AUTOMATIC));
+        reference
+                .key()
+                .parentColumnIds()
+                .forEach(id -> addRow(constraint, getColumnAddress(reference.parent(), id), NORMAL));
+        addRow(constraint, new ObjectAddress("pg_class", ForeignKeyRows.getIndexOid(reference, oids), 0), NORMAL);
     }
 
     private void addIndex(TableDefinition table, IndexDefinition index) {

@@ -8,6 +8,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -146,6 +147,10 @@ public final class ObjectIdentifiers {
 
     long getCheckOid(TableDefinition table, CheckConstraint check) {
         return getPartOid(table, "check " + check.name());
+    }
+
+    long getForeignKeyOid(TableReference reference) {
+        return getPartOid(reference.child(), "foreign key " + reference.key().name());
     }
 
     long getNotNullOid(TableDefinition table, ColumnDefinition column) {

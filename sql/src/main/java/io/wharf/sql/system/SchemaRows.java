@@ -11,6 +11,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
@@ -267,12 +268,18 @@ final class SchemaRows {
                                 "d",
                                 "relchecks",
                                 table.checks().size(),
+                                // Clients look for foreign keys only if this is set.
+                                "relhastriggers",
+                                !catalog.listReferences(table.id()).isEmpty(),
                                 "relhasindex",
                                 !table.listIndexNames().isEmpty()));
                 for (ColumnDefinition column : table.columns()) {
                     addColumnConstraints(table, column);
                 }
                 table.checks().forEach(check -> addCheck(table, check));
+                catalog.listReferences(table.id()).stream()
+                        .filter(reference -> reference.child().id() == table.id())
+                        .forEach(this::addForeignKey);
                 table.indexes().forEach(index -> addSecondaryIndex(table, index));
                 if (!table.primaryKey().isEmpty()) {
                     addPrimaryKey(table);
@@ -388,6 +395,19 @@ final class SchemaRows {
                         "c",
                         "conkey",
                         check.columnIds().stream().map(Integer::longValue).toList()));
+    }
+
+    private void addForeignKey(TableReference reference) {
+        String definition = ForeignKeyRows.formatDefinition(
+                reference, getDisplayName(reference.parent(), reference.parent().name()));
+        ForeignKeyRows.addColumns(
+                reference,
+                oids,
+                addConstraint(
+                        reference.child(),
+                        oids.getForeignKeyOid(reference),
+                        reference.key().name(),
+                        definition));
     }
 
     private void addPrimaryKey(TableDefinition table) {

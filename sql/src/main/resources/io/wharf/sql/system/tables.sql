@@ -33,7 +33,7 @@ CREATE TABLE pg_constraint (
     contypid oid DEFAULT 0, conindid oid DEFAULT 0, conparentid oid DEFAULT 0, confrelid oid DEFAULT 0,
     confupdtype "char" DEFAULT ' ', confdeltype "char" DEFAULT ' ', confmatchtype "char" DEFAULT ' ',
     conislocal bool DEFAULT true, coninhcount smallint DEFAULT 0, connoinherit bool DEFAULT false,
-    conperiod bool DEFAULT false, conkey smallint[], confkey smallint[], conexclop oid[], conbin text);
+    conperiod bool DEFAULT false, conkey smallint[], confkey smallint[], confdelsetcols smallint[], conexclop oid[], conbin text);
 CREATE TABLE pg_type (
     oid oid, typname name, typnamespace oid DEFAULT 11, typowner oid DEFAULT 0, typlen smallint,
     typtype "char" DEFAULT 'b', typcategory "char", typisdefined bool DEFAULT true, typdelim "char" DEFAULT ',',

@@ -155,8 +155,10 @@ WHERE relkind IN ('r', 'v')
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
        current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-       (CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'CHECK' END)::varchar AS constraint_type,
-       'NO'::varchar AS is_deferrable, 'NO'::varchar AS initially_deferred, 'YES'::varchar AS enforced,
+       (CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END)::varchar AS constraint_type,
+       (CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END)::varchar AS is_deferrable,
+       (CASE WHEN condeferred THEN 'YES' ELSE 'NO' END)::varchar AS initially_deferred,
+       (CASE WHEN conenforced THEN 'YES' ELSE 'NO' END)::varchar AS enforced,
        (CASE WHEN contype <> 'u' THEN NULL WHEN conindid IN (SELECT indexrelid FROM pg_index WHERE indnullsnotdistinct) THEN 'NO'
              ELSE 'YES' END)::varchar AS nulls_distinct
 FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
@@ -165,21 +167,29 @@ WHERE c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_ty
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
        current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-       array_position(conkey, attnum) AS ordinal_position, NULL::int AS position_in_unique_constraint
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
+       array_position(conkey, attnum) AS ordinal_position, array_position(indkey[:], confkey[array_position(conkey, attnum)]) AS position_in_unique_constraint
+FROM pg_constraint LEFT JOIN pg_index ON indexrelid = conindid
+ JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_attribute ON attrelid = conrelid
-WHERE contype IN ('p', 'u') AND attnum = ANY (conkey)
+WHERE contype IN ('p', 'u', 'f') AND attnum = ANY (conkey)
   AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-       current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name
-FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
-JOIN pg_attribute ON attrelid = conrelid
-WHERE attnum = ANY (conkey) AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table');
+       current_database() AS constraint_catalog, (SELECT nspname FROM pg_namespace WHERE oid = connamespace) AS constraint_schema,
+       conname AS constraint_name
+FROM pg_constraint JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
+JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+WHERE attnum = ANY (coalesce(confkey, conkey)) AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table');
 
 CREATE VIEW information_schema.referential_constraints AS
-SELECT constraint_catalog, constraint_schema, constraint_name, constraint_catalog AS unique_constraint_catalog,
-       constraint_schema AS unique_constraint_schema, constraint_name AS unique_constraint_name,
-       NULL::varchar AS match_option, NULL::varchar AS update_rule, NULL::varchar AS delete_rule
-FROM information_schema.table_constraints WHERE constraint_type = 'FOREIGN KEY';
+WITH actions (code, rule) AS (VALUES ('a', 'NO ACTION'), ('r', 'RESTRICT'), ('c', 'CASCADE'), ('n', 'SET NULL'), ('d', 'SET DEFAULT'))
+SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema, f.conname AS constraint_name,
+       CASE WHEN u.oid IS NOT NULL THEN current_database() END AS unique_constraint_catalog,
+       un.nspname AS unique_constraint_schema, u.conname AS unique_constraint_name,
+       (CASE f.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END)::varchar AS match_option,
+       on_update.rule::varchar AS update_rule, on_delete.rule::varchar AS delete_rule
+FROM pg_constraint f JOIN pg_namespace n ON n.oid = f.connamespace
+JOIN actions on_update ON on_update.code = f.confupdtype::text JOIN actions on_delete ON on_delete.code = f.confdeltype::text
+LEFT JOIN pg_constraint u ON u.conindid = f.conindid AND u.contype <> 'f' LEFT JOIN pg_namespace un ON un.oid = u.connamespace
+WHERE f.conrelid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT may_write);

@@ -89,7 +89,7 @@ class BinderTest {
                 List.of(new ColumnDefinition(1, "z", SqlType.of(TypeKind.TIMESTAMPTZ), false, literal, null));
         List<CheckConstraint> checks = List.of(new CheckConstraint("c", "z >= " + literal, List.of(1)));
         catalog.putRelation(new TableDefinition(
-                1, "public", "stored", columns, List.of(), 2, checks, List.of(), null, List.of(), Map.of()));
+                1, "public", "stored", columns, List.of(), 2, checks, List.of(), null, List.of(), Map.of(), List.of()));
         catalog.putRelation(
                 new ViewDefinition(2, "public", "stored_view", columns, "SELECT timestamptz " + literal, List.of()));
     }

@@ -39,8 +39,8 @@ class RefusalTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            CREATE TABLE u (a int REFERENCES t) | FOREIGN KEY
-            CREATE TABLE u (a int, CONSTRAINT c FOREIGN KEY (a) REFERENCES t) | FOREIGN KEY
+            CREATE TABLE u (a int REFERENCES t MATCH PARTIAL) | MATCH PARTIAL
+            CREATE TABLE u (a int, CONSTRAINT c FOREIGN KEY (a, PERIOD b) REFERENCES t) | PERIOD
             CREATE TABLE u (a int PRIMARY KEY DEFERRABLE) | deferrable
             CREATE TABLE u (a int GENERATED ALWAYS AS (1) STORED) | generated
             CREATE TABLE u (a numeric(50, 2)) | numeric(50,2)

@@ -59,7 +59,8 @@ class StoredDefinitionTest {
                 List.of(),
                 null,
                 List.of(),
-                Map.of()));
+                Map.of(),
+                List.of()));
         catalog.putRelation(new ViewDefinition(
                 view.id(),
                 "public",

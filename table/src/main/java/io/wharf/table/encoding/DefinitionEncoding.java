@@ -105,7 +105,10 @@ public final class DefinitionEncoding {
                     relation.getTable().getIndexesList().stream()
                             .map(DefinitionEncoding::decodeIndex)
                             .toList(),
-                    Map.copyOf(relation.getCommentsMap()));
+                    Map.copyOf(relation.getCommentsMap()),
+                    relation.getTable().getForeignKeysList().stream()
+                            .map(ForeignKeyEncoding::decodeKey)
+                            .toList());
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -133,6 +136,7 @@ public final class DefinitionEncoding {
                         .setName(check.name())
                         .setSql(check.sql())
                         .addAllColumnIds(check.columnIds()));
+        table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));
         table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
         table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));
     }

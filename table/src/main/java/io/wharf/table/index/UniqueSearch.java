@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import io.wharf.data.vector.RowBatch;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -55,6 +57,23 @@ public record UniqueSearch(
                         .filter(content -> content.getLayoutId() == layout.getId())
                         .findFirst()
                 : Optional.empty();
+    }
+
+    /** Sets in {@code present} the rows of {@code input} whose key {@code table} has. {@code layout} may be that of the primary key. */
+    public static void markPresentKeys(
+            TableStorage storage, TableState table, IndexLayout layout, RowBatch input, BitSet present) {
+        if (layout.isPrimaryKey()) {
+            long[] addresses = table.findKeys(input);
+            IntStream.range(0, addresses.length)
+                    .filter(row -> addresses[row] != TableSnapshot.ABSENT)
+                    .forEach(present::set);
+            return;
+        }
+        KeyProbes probes = KeyProbes.encodeRows(layout, input, row -> row);
+        createForTable(storage, table, Objects.requireNonNull(table.getIndexes().findIndex(layout.getId())))
+                .findPresentKeys(probes)
+                .stream()
+                .forEach(probeIndex -> present.set((int) probes.getNumber(probeIndex)));
     }
 
     public UniqueSearch addRuns(List<IndexRun> moreRuns) {

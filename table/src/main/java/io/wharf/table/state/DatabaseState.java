@@ -288,6 +288,7 @@ public final class DatabaseState implements DatabaseSnapshot {
             state.catalog.checkViewDependencies();
             state.catalog.checkPolicyDependencies(state.catalog);
         }
+        state.catalog.checkReferences();
         return state;
     }
 

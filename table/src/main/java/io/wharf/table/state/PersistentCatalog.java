@@ -1,5 +1,7 @@
 package io.wharf.table.state;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -12,6 +14,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.ColumnLists;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -62,6 +66,9 @@ public final class PersistentCatalog implements SchemaCatalog {
     private final PMap<CommentKey, String> comments;
     /** Includes the comments. */
     private final long relationBytes;
+
+    private final Supplier<ImmutableListMultimap<Long, TableReference>> referencesByTableId =
+            Suppliers.memoize(() -> TableReference.indexReferences(this));
 
     private PersistentCatalog(
             PMap<CommentKey, String> comments,
@@ -108,6 +115,16 @@ public final class PersistentCatalog implements SchemaCatalog {
     @Override
     public Map<CommentKey, String> getComments() {
         return comments;
+    }
+
+    @Override
+    public List<TableReference> listReferences(long tableId) {
+        return referencesByTableId.get().get(tableId);
+    }
+
+    /** Throws 2BP01 if a foreign key refers to no unique key. */
+    void checkReferences() {
+        var _ = referencesByTableId.get();
     }
 
     long estimateHeapBytes() {

@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.RowIdSpace;
@@ -31,7 +32,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Creates the commits of maintenance, and inspects any commit. */
 public final class Changes {
@@ -160,8 +160,9 @@ public final class Changes {
 
     /** Returns the tables in which a concurrent write can invalidate {@code changes}. */
     public static List<Long> listValidatedTableIds(TransactionChanges changes) {
-        return Stream.concat(
+        return Streams.concat(
                         listWrittenTableIds(changes).stream(),
+                        changes.getKeyClaims().getTableIdsList().stream(),
                         changes.getReadsList().stream().map(TableRead::getTableId))
                 .distinct()
                 .toList();

@@ -1,7 +1,6 @@
 package io.wharf.table.write;
 
 import io.wharf.data.vector.RowBatch;
-import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.KeyProbes;
@@ -14,10 +13,8 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Finds the rows that ON CONFLICT DO NOTHING skips: those with a key of one of {@code arbiters} that an earlier row has. */
 record ConflictFilter(TableStorage storage, List<IndexLayout> arbiters) {
@@ -25,7 +22,8 @@ record ConflictFilter(TableStorage storage, List<IndexLayout> arbiters) {
     BitSet findSkippedRows(RowBatch rows, List<TableState> tables) {
         BitSet skipped = new BitSet();
         for (IndexLayout arbiter : arbiters) {
-            tables.forEach(table -> markPresentKeys(arbiter, arbiter.selectInput(rows), table, skipped));
+            tables.forEach(
+                    table -> UniqueSearch.markPresentKeys(storage, table, arbiter, arbiter.selectInput(rows), skipped));
         }
         if (arbiters.size() == 1 && arbiters.getFirst().isPrimaryKey()) {
             skipped.or(
@@ -34,24 +32,6 @@ record ConflictFilter(TableStorage storage, List<IndexLayout> arbiters) {
             markRepeatedKeys(rows, skipped);
         }
         return skipped;
-    }
-
-    private void markPresentKeys(IndexLayout arbiter, RowBatch input, TableState table, BitSet skipped) {
-        if (arbiter.isPrimaryKey()) {
-            long[] addresses = table.findKeys(input);
-            IntStream.range(0, addresses.length)
-                    .filter(row -> addresses[row] != TableSnapshot.ABSENT)
-                    .forEach(skipped::set);
-            return;
-        }
-        KeyProbes probes = KeyProbes.encodeRows(arbiter, input, row -> row);
-        UniqueSearch.createForTable(
-                        storage,
-                        table,
-                        Objects.requireNonNull(table.getIndexes().findIndex(arbiter.getId())))
-                .findPresentKeys(probes)
-                .stream()
-                .forEach(probeIndex -> skipped.set((int) probes.getNumber(probeIndex)));
     }
 
     /** A row that one index skips does not take its keys in the others. */

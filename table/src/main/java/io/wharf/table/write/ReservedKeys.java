@@ -36,6 +36,7 @@ public final class ReservedKeys {
             }
         }
         changes.getReadsList().forEach(read -> ranges.remove(read.getTableId()));
+        changes.getKeyClaims().getTableIdsList().forEach(ranges::remove);
         return ranges;
     }
 

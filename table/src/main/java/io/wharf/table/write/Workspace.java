@@ -8,6 +8,7 @@ import io.wharf.data.AccessKey;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DatabaseSnapshot;
@@ -24,6 +25,7 @@ import io.wharf.table.index.TableIndexes;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.reference.ConcurrentReferences;
 import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
@@ -33,6 +35,7 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.state.TableVersion;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +103,15 @@ public final class Workspace {
 
     public boolean changesTable(long tableId) {
         return stagedTables.containsKey(tableId);
+    }
+
+    /** Returns the enforced foreign keys from or to the changed tables that differ in {@code earlier}. */
+    public Collection<TableReference> listChangedReferences(Workspace earlier) {
+        return ConcurrentReferences.listEnforcedReferences(
+                view.getCatalog(),
+                Sets.filter(
+                        stagedTables.keySet(),
+                        tableId -> view.findTableState(tableId) != earlier.view.findTableState(tableId)));
     }
 
     /** Returns whether the changes refer to uploaded files. */
@@ -301,6 +313,11 @@ public final class Workspace {
                 }
             }
         }
+        new ConcurrentReferences(base, view, stagedTables.keySet())
+                .encodeClaims(
+                        tableId -> getStagedTable(tableId).replacesRows()
+                                || getStagedTable(tableId).hasUploads(view.getTableState(tableId)),
+                        changes);
         return Changes.finishCommit(changes);
     }
 
@@ -327,6 +344,7 @@ public final class Workspace {
             }
             newView = newView.withTable(table);
         }
+        new ConcurrentReferences(base, view, stagedTables.keySet()).checkRebase(newer, newView);
         return new Workspace(scope, newer, newView, schemaChanges, stagedTables, readTableIds);
     }
 

@@ -1,0 +1,94 @@
+package io.wharf.engine.write;
+
+import io.wharf.data.ForeignKey;
+import io.wharf.data.TableReference;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.write.Workspace;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The modes of SET CONSTRAINTS in one transaction, and the foreign keys that it has yet to check. */
+public final class DeferredChecks {
+    /** Identifies a foreign key across renames and changes of its attributes. */
+    private record KeyId(long childId, List<Integer> columnIds, long parentId) {
+        KeyId(TableReference reference) {
+            this(
+                    reference.child().id(),
+                    reference.key().columnIds(),
+                    reference.parent().id());
+        }
+    }
+
+    /** Whether constraints are deferred. {@code allDeferred} is null until SET CONSTRAINTS ALL. */
+    private record Modes(@Nullable Boolean allDeferred, Map<KeyId, Boolean> deferredByKey) {
+        static final Modes INITIAL = new Modes(null, Map.of());
+
+        boolean isDeferred(TableReference reference) {
+            ForeignKey.Deferral deferral = reference.key().deferral();
+            return deferral != ForeignKey.Deferral.NOT_DEFERRABLE
+                    && deferredByKey.getOrDefault(
+                            new KeyId(reference),
+                            Objects.requireNonNullElse(
+                                    allDeferred, deferral == ForeignKey.Deferral.INITIALLY_DEFERRED));
+        }
+    }
+
+    /** Each value belongs to the last statement that has deferred the key's check. */
+    private final Map<KeyId, ReferenceChecker> checkersByKey = new HashMap<>(0);
+
+    private Modes modes = Modes.INITIAL;
+
+    /** Makes each run of {@code statement} defer the checks that are deferred now. */
+    public void attachStatement(WriteStatement statement) {
+        Modes statementModes = modes;
+        statement.setDeferral((reference, checker) -> {
+            boolean isDeferred = statementModes.isDeferred(reference);
+            if (isDeferred) {
+                checkersByKey.put(new KeyId(reference), checker);
+            }
+            return isDeferred;
+        });
+    }
+
+    public boolean hasPendingChecks() {
+        return !checkersByKey.isEmpty();
+    }
+
+    /** {@code references} is empty for ALL. */
+    public void setModes(List<TableReference> references, boolean deferred) {
+        Map<KeyId, Boolean> deferredByKey = new HashMap<>(modes.deferredByKey);
+        references.forEach(reference -> deferredByKey.put(new KeyId(reference), deferred));
+        modes = references.isEmpty() ? new Modes(deferred, Map.of()) : new Modes(modes.allDeferred, deferredByKey);
+    }
+
+    /** Returns the action that restores the current modes. */
+    public Runnable saveModes() {
+        Modes savedModes = modes;
+        return () -> modes = savedModes;
+    }
+
+    /** Throws 23503 if {@code changes} violate a constraint that is no longer deferred. */
+    public void checkImmediateKeys(Workspace changes) {
+        checkKeys(changes.getBase(), changes.getSnapshot(), reference -> !modes.isDeferred(reference));
+    }
+
+    /** Throws 23503 if {@code after} violates a constraint that was deferred. {@code before} violates none. */
+    public void checkAllKeys(DatabaseSnapshot before, DatabaseSnapshot after) {
+        checkKeys(before, after, _ -> true);
+    }
+
+    private void checkKeys(DatabaseSnapshot before, DatabaseSnapshot after, Predicate<TableReference> filter) {
+        checkersByKey.forEach((id, checker) -> {
+            for (TableReference reference : after.getCatalog().listReferences(id.childId)) {
+                if (reference.key().isEnforced() && id.equals(new KeyId(reference)) && filter.test(reference)) {
+                    checker.scope().resumeStatement();
+                    checker.checkReference(reference, before, after);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,76 @@
+package io.wharf.engine.write;
+
+import io.wharf.data.ForeignKey;
+import io.wharf.data.TableReference;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.binder.ReferencePlans;
+import io.wharf.sql.plan.Plan;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.reference.ReferenceErrors;
+import io.wharf.table.reference.ReferenceSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Checks foreign keys on the differences between two snapshots, so the checks do not depend on how the rows were written. */
+record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
+    /** The keys of one query, which may scan the whole child. */
+    private static final long MAX_KEY_BYTES = 16 << 20;
+
+    /** Throws 23503 if {@code after} violates {@code reference} through a row or key in which it differs from {@code before}. */
+    void checkReference(TableReference reference, DatabaseSnapshot before, DatabaseSnapshot after) {
+        ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(after, reference);
+        ReferenceSnapshot earlier = current.findEarlierSnapshot(before);
+        if (earlier == null
+                || (reference.key().state() == ForeignKey.State.VALID
+                        && earlier.findState() != ForeignKey.State.VALID)) {
+            current.checkAllRows();
+            return;
+        }
+        current.checkAddedRows(earlier);
+        forEachKeyGroup(
+                consumer -> current.forEachRemovedKeyBatch(earlier, consumer),
+                keys -> checkUnreferenced(reference, keys, after, ForeignKey.Action.NO_ACTION));
+    }
+
+    /** Throws the error of {@code action} if a child row in {@code snapshot} has one of the parent's {@code keys}. */
+    void checkUnreferenced(
+            TableReference reference, List<RowBatch> keys, DatabaseSnapshot snapshot, ForeignKey.Action action) {
+        for (RowBatch batch : runPlan(
+                        new ReferencePlans(snapshot.getCatalog(), reference).createSearch(), keys, snapshot)
+                .readAllBatches()) {
+            if (batch.rowCount() > 0) {
+                throw ReferenceErrors.createReferencedKeyError(reference, batch, action);
+            }
+        }
+    }
+
+    RowStream runPlan(Plan plan, List<RowBatch> keys, DatabaseSnapshot snapshot) {
+        return executor.prepareQuery(plan)
+                .execute(scope.createContext(snapshot, Map.of(ReferencePlans.INPUT_NAME, keys)));
+    }
+
+    /** Passes the batches of {@code source} that have rows, in groups of bounded size. */
+    static void forEachKeyGroup(Consumer<Consumer<RowBatch>> source, Consumer<List<RowBatch>> consumer) {
+        List<RowBatch> group = new ArrayList<>();
+        AtomicLong groupBytes = new AtomicLong();
+        source.accept(batch -> {
+            if (batch.rowCount() == 0) {
+                return;
+            }
+            group.add(batch);
+            if (groupBytes.addAndGet(batch.getSizeBytes()) > MAX_KEY_BYTES) {
+                consumer.accept(List.copyOf(group));
+                group.clear();
+                groupBytes.set(0);
+            }
+        });
+        if (!group.isEmpty()) {
+            consumer.accept(group);
+        }
+    }
+}

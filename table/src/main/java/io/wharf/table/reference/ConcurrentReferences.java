@@ -1,0 +1,181 @@
+package io.wharf.table.reference;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.ForeignKey;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableReference;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.ChangeValidator;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableDifference;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.write.TableErrors;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a transaction, which satisfies its foreign keys on its base, from creating an orphan together with another. Its commit claims the
+ * keys that it refers to and those that it removes. The owner makes it rebase after an opposite claim, and the rebase compares the rows.
+ *
+ * @param view the base with the transaction's changes to {@code changedTableIds}
+ */
+public record ConcurrentReferences(DatabaseState base, DatabaseState view, Set<Long> changedTableIds) {
+    /** A larger change claims all keys of the parent. */
+    private static final int MAX_LISTED_ROW_COUNT = 8192;
+
+    private static final long REFERENCE_BIT = 0;
+    private static final long REMOVAL_BIT = 1;
+
+    /** Returns the enforced foreign keys from or to {@code tableIds}. */
+    public static Collection<TableReference> listEnforcedReferences(SchemaCatalog catalog, Collection<Long> tableIds) {
+        List<TableReference> references = new ArrayList<>(0);
+        for (long tableId : tableIds) {
+            for (TableReference reference : catalog.listReferences(tableId)) {
+                if (reference.key().isEnforced()
+                        && (reference.child().id() == tableId
+                                || !tableIds.contains(reference.child().id()))) {
+                    references.add(reference);
+                }
+            }
+        }
+        return references;
+    }
+
+    /** {@code isBulk} accepts the ids of the tables whose changed rows are not all in memory. */
+    public void encodeClaims(LongPredicate isBulk, TransactionChanges.Builder changes) {
+        Collection<TableReference> references = listEnforcedReferences(view.getCatalog(), changedTableIds);
+        if (references.isEmpty()) {
+            return;
+        }
+        LongSet hashes = new LongOpenHashSet();
+        for (TableReference reference : references) {
+            ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(view, reference);
+            ReferenceSnapshot earlier = current.findEarlierSnapshot(base);
+            long childId = reference.child().id();
+            long parentId = reference.parent().id();
+            changes.getKeyClaimsBuilder().addTableIds(childId).addTableIds(parentId);
+            if (earlier == null || earlier.findState() == ForeignKey.State.NOT_ENFORCED) {
+                // Other writers do not know the constraint yet, so each of their commits needs a rebase.
+                Stream.of(childId, parentId)
+                        .flatMap(id -> Stream.ofNullable(base.findTableState(id)))
+                        .forEach(table -> changes.addReadsBuilder()
+                                .setTableId(table.getDefinition().id())
+                                .setChangeCount(table.getChangeCount()));
+            }
+            if (earlier == null || isBulk.test(childId) || isLargeChange(earlier.child(), current.child())) {
+                claimAllKeys(parentId, REFERENCE_BIT, hashes);
+            } else {
+                RowSelection.selectDifference(current.child(), earlier.child())
+                        .forEachBatch(
+                                reference.getChildColumns(),
+                                keys -> claimKeys(parentId, current.convertKeys(keys), REFERENCE_BIT, hashes));
+            }
+            if (earlier == null || isBulk.test(parentId) || isLargeChange(earlier.parent(), current.parent())) {
+                claimAllKeys(parentId, REMOVAL_BIT, hashes);
+            } else {
+                current.forEachRemovedKeyBatch(earlier, keys -> claimKeys(parentId, keys, REMOVAL_BIT, hashes));
+            }
+        }
+        changes.getKeyClaimsBuilder().setBaseVersion(base.getVersion()).addAllHashes(hashes);
+    }
+
+    private static boolean isLargeChange(TableState earlier, TableState current) {
+        return TableDifference.estimateRowCount(earlier, current) > MAX_LISTED_ROW_COUNT;
+    }
+
+    /** Each claim includes a marker of its kind. The claim of all keys also has the opposite of the other kind's marker. */
+    private static void claimAllKeys(long parentId, long kindBit, LongSet hashes) {
+        hashes.add(hashMarker(parentId, kindBit));
+        hashes.add(hashMarker(parentId, kindBit ^ 1) ^ 1);
+    }
+
+    private static long hashMarker(long parentId, long kindBit) {
+        return HashCommon.murmurHash3(parentId + kindBit) << 1 | kindBit;
+    }
+
+    private static void claimKeys(long parentId, RowBatch keys, long kindBit, LongSet hashes) {
+        hashes.add(hashMarker(parentId, kindBit));
+        for (int row = 0; row < keys.rowCount(); row++) {
+            long hash = HashCommon.murmurHash3(parentId);
+            for (ColumnVector column : keys.columns()) {
+                hash = HashCommon.murmurHash3(hash + hashValue(column.getValue(row)));
+            }
+            hashes.add(hash << 1 | kindBit);
+        }
+    }
+
+    /** Equal values have one hash, in every release. The values of the types that are rare in keys all share one. */
+    private static long hashValue(@Nullable Object value) {
+        return switch (value) {
+            case Long number -> number;
+            case String text -> text.hashCode();
+            case UUID uuid -> uuid.getMostSignificantBits() ^ uuid.getLeastSignificantBits();
+            case BigDecimal number -> number.longValue();
+            case byte[] bytes -> Arrays.hashCode(bytes);
+            case null, default -> 0;
+        };
+    }
+
+    /** Throws 40001, caused by 23503, if {@code newView}, the transaction's changes on {@code newer}, has an orphan that {@code view} lacks. */
+    public void checkRebase(DatabaseState newer, DatabaseState newView) {
+        for (TableReference reference : listEnforcedReferences(newView.getCatalog(), changedTableIds)) {
+            try {
+                checkReference(ReferenceSnapshot.createSnapshot(newView, reference), newer);
+            } catch (WharfException error) {
+                if (error.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
+                    throw error;
+                }
+                throw new WharfException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to a concurrent change of a key of constraint \"%s\""
+                                .formatted(reference.key().name()),
+                        error);
+            }
+        }
+    }
+
+    private void checkReference(ReferenceSnapshot rebased, DatabaseState newer) {
+        ReferenceSnapshot previous = rebased.findEarlierSnapshot(view);
+        if (previous == null) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_SCHEMA_CHANGE);
+        }
+        ReferenceSnapshot committed = rebased.findEarlierSnapshot(newer);
+        TableState child = rebased.child();
+        List<TableSegment> dependentSegments = child.listSegments(RowIdSpace.STAGED);
+        if (committed == null
+                || (committed.findState() == ForeignKey.State.NOT_ENFORCED
+                        && rebased.findState() == ForeignKey.State.VALID)) {
+            rebased.checkAddedRows(previous);
+            dependentSegments = child.getTree().listSegments();
+        } else if (changedTableIds.contains(rebased.reference().parent().id())) {
+            rebased.checkKeptParents(RowSelection.selectDifference(child, previous.child()), committed);
+        }
+        if (dependentSegments.stream().mapToLong(TableSegment::getLiveRowCount).sum() <= MAX_LISTED_ROW_COUNT
+                || hasRemovedKeys(rebased, previous)) {
+            rebased.checkKeptParents(RowSelection.selectSegments(child, dependentSegments), previous);
+        }
+    }
+
+    private static boolean hasRemovedKeys(ReferenceSnapshot current, ReferenceSnapshot earlier) {
+        AtomicBoolean found = new AtomicBoolean();
+        current.forEachRemovedKeyBatch(earlier, _ -> found.set(true));
+        return found.get();
+    }
+}

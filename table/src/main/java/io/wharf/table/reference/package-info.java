@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.table.reference;
+
+import org.jspecify.annotations.NullMarked;
