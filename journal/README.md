@@ -54,6 +54,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Range reads and warming](range-reads.md)
 - [Cold start](cold-start.md)
 - [The stall of a new node](start-stall.md)
+- [Warming up before a node joins](warm-start.md)
 - [Write-back of cache files](write-back.md)
 - [Heap growth](heap-growth.md)
 - [One memory pool](memory-pool.md)

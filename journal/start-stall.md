@@ -3,7 +3,7 @@
 ## Problem
 
 In `bench mixed` on a new cluster, the ingest p99 is 4 to 20 s during the first 20 to 30 s, and 30 ms afterwards (the realistic profile at 4x, the
-baseline at 12x). The suspects were [cold column loads](cold-start.md) and JIT compilation. **The stall is not fixed.** This entry has its measured causes.
+baseline at 12x). The suspects were [cold column loads](cold-start.md) and JIT compilation. This entry has its measured causes, and [warm-start.md](warm-start.md) what was built.
 
 ## Method
 

@@ -6,6 +6,8 @@
     </encoder>
   </appender>
   <logger name="io.wharf" level="${wharf.logLevel:-INFO}"/>
+  <!-- Micrometer would warn that the samples of the warm-up are discarded. -->
+  <logger name="io.micrometer.core.instrument" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="STDERR"/>
   </root>

@@ -76,7 +76,12 @@ public final class Programs {
         String launcher =
                 Path.of(System.getProperty("wharf.home"), "bin", "wharf").toString();
         Map<String, String> environment = Map.of(
-                "WHARF_CLASSPATH", System.getProperty("java.class.path"), "JAVA_HOME", System.getProperty("java.home"));
+                "WHARF_JAVA_OPTIONS",
+                "-Dwharf.warmupSeconds=0",
+                "WHARF_CLASSPATH",
+                System.getProperty("java.class.path"),
+                "JAVA_HOME",
+                System.getProperty("java.home"));
         return prepareProgram(
                 Stream.concat(Stream.of(launcher), arguments.stream()).toList(), environment);
     }

@@ -156,7 +156,7 @@ class DeploymentTest {
         ProcessBuilder builder = Programs.prepareWharf(arguments)
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve(processes.size() + ".log").toFile());
-        builder.environment().put("WHARF_JAVA_OPTIONS", "-Xmx1g -Djava.io.tmpdir=" + directory);
+        builder.environment().put("WHARF_JAVA_OPTIONS", "-Xmx1g -Dwharf.warmupSeconds=0 -Djava.io.tmpdir=" + directory);
         processes.add(builder.start());
     }
 

@@ -26,11 +26,18 @@ class TutorialTest {
             String output = Programs.runProgram(
                             List.of("bash", "-ec", script, HOME.toString()),
                             Map.of(
-                                    "cluster_directory", clusterDirectory.toString(),
-                                    "base_port", String.valueOf(ports.getBasePort()),
-                                    "PATH", System.getenv("WHARF_POSTGRES_BIN") + ":" + System.getenv("PATH"),
-                                    "WHARF_CLASSPATH", System.getProperty("java.class.path"),
-                                    "JAVA_HOME", System.getProperty("java.home")),
+                                    "cluster_directory",
+                                    clusterDirectory.toString(),
+                                    "base_port",
+                                    String.valueOf(ports.getBasePort()),
+                                    "PATH",
+                                    System.getenv("WHARF_POSTGRES_BIN") + ":" + System.getenv("PATH"),
+                                    "WHARF_JAVA_OPTIONS",
+                                    "-Dwharf.warmupSeconds=1",
+                                    "WHARF_CLASSPATH",
+                                    System.getProperty("java.class.path"),
+                                    "JAVA_HOME",
+                                    System.getProperty("java.home")),
                             "")
                     .getCheckedOutput();
             assertThat(output).containsSubsequence(readCodeBlocks("text"));

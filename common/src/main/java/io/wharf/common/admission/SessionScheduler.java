@@ -35,9 +35,9 @@ public final class SessionScheduler {
     private final DelayLimits limits;
     private final CarrierPool fastPool;
     private final CarrierPool slowPool;
-    private final OverloadDetector fastDetector;
-    private final OverloadDetector slowDetector;
-    private final RunTimeHistory history = new RunTimeHistory();
+    private volatile OverloadDetector fastDetector;
+    private volatile OverloadDetector slowDetector;
+    private volatile RunTimeHistory history = new RunTimeHistory();
     private final AtomicLong refusalCredits = new AtomicLong();
     /** The estimated remaining run time of the slow requests that wait. */
     private final AtomicLong slowRunNanos = new AtomicLong();
@@ -67,6 +67,13 @@ public final class SessionScheduler {
     /** Returns the scheduler of this process. It never stops, because the threads that a session starts may outlive it. */
     public static SessionScheduler getShared() {
         return SHARED.get();
+    }
+
+    /** Discards the delays and run times of all earlier requests. */
+    public void resetAdmission() {
+        fastDetector = new OverloadDetector(limits);
+        slowDetector = new OverloadDetector(limits);
+        history = new RunTimeHistory();
     }
 
     SocketPoller getPoller() {

@@ -87,8 +87,6 @@ final class ComputeCommand implements Callable<Integer> {
         Configuration configuration = options.readConfiguration();
         new ComputeNode(options.createRuntime(), configuration, address, options.listenHost, options.directory)
                 .startNode(adminPasswordFile, awaitsSqlPort, Duration.ofSeconds(drainSeconds));
-        // Any earlier, it would compete with the start for the host's new memory.
-        HeapPreallocator.startPreallocation();
         Thread.currentThread().join();
         return 0;
     }

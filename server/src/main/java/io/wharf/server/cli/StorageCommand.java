@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import io.wharf.server.node.HeapPreallocator;
 import io.wharf.server.node.StorageProcess;
 import java.io.IOException;
 import java.util.concurrent.Callable;

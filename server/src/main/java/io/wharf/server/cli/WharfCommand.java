@@ -7,6 +7,7 @@ import io.wharf.common.WharfException;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
+import io.wharf.server.node.HeapTarget;
 import io.wharf.server.node.StoreConnection;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;

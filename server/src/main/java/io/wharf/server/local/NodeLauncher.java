@@ -165,6 +165,9 @@ final class NodeLauncher {
         arguments.addAll(readNodeOptions());
         arguments.addAll(group.lowPause() ? List.of() : THROUGHPUT_OPTIONS);
         arguments.addAll(listCompilerOptions(Runtime.getRuntime().availableProcessors()));
+        System.getProperties().stringPropertyNames().stream()
+                .filter(name -> name.startsWith("wharf."))
+                .forEach(name -> arguments.add("-D" + name + "=" + System.getProperty(name)));
         arguments.addAll(group.javaOptions());
         arguments.add(MAIN_CLASS);
         return arguments;

@@ -112,13 +112,41 @@ public record ComputeNode(
                 runtime.addService(new CircuitBreakingStore(clusterStore, CommitOptions.DEFAULT.failureTimeout()));
         SplitStore store = StoreConnection.retryUntilAvailable(() -> connection.addBucket(logStore));
         prepareBucket(store.bucket());
+        Gauge.builder("wharf.data.bucket.unavailable", () -> connection.isDataBucketAvailable() ? 0 : 1)
+                .register(runtime.getMeterRegistry());
+        var _ = startServices(
+                clusterStore.getKeyPrefix(),
+                logStore,
+                store,
+                transport,
+                clientTls,
+                adminPasswordFile,
+                awaitsSqlPort,
+                drainTimeout);
+        // Any earlier, it would compete with an urgent start for the host's new memory.
+        HeapPreallocator.startPreallocation();
+    }
+
+    /** Joins the cluster in {@code store}, and returns the port on which the node accepts clients. */
+    int startServices(
+            String keyPrefix,
+            CircuitBreakingStore logStore,
+            SplitStore store,
+            RpcTransport transport,
+            @Nullable SSLContext clientTls,
+            @Nullable Path adminPasswordFile,
+            boolean awaitsSqlPort,
+            Duration drainTimeout)
+            throws IOException {
         CacheDirectory cache = CacheDirectory.openDirectory(directory.resolve("cache"));
         Path cacheDirectory = cache.path();
         TableStorage tableStorage = openTableStorage(store, cache);
         GeneralExecutor general = openGeneralExecutor(tableStorage);
-        if (hasOptimizingCompiler()) {
+        if (!runtime.isPrivate() && hasOptimizingCompiler()) {
             general.startWorkers();
+            new CodeWarmer(configuration, cacheDirectory.resolve("warmup")).warmCodeIfDue(new Catalog(store), address);
         }
+        runtime.startRecordingMeters();
         KeyJoinExecutor keyJoins = runtime.addService(
                 new KeyJoinExecutor(tableStorage.getFileCache(), KeyJoinExecutor.Settings.createDefault()));
         GroupScans scans = runtime.addService(new GroupScans(
@@ -170,8 +198,7 @@ public record ComputeNode(
                 writeSplitter,
                 EngineOptions.createDefault(address.nodeId(), address.groupName(), cacheDirectory)));
 
-        engine.setSubscriptionHandler(
-                runtime.addService(new SubscriptionService(engine, catalog, commits, clusterStore.getKeyPrefix())));
+        engine.setSubscriptionHandler(runtime.addService(new SubscriptionService(engine, catalog, commits, keyPrefix)));
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();
@@ -186,8 +213,6 @@ public record ComputeNode(
                         sqlAddress, configuration.compute().maxConnections(), clientTls),
                 awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
-        Gauge.builder("wharf.data.bucket.unavailable", () -> connection.isDataBucketAvailable() ? 0 : 1)
-                .register(runtime.getMeterRegistry());
         runtime.addService(new ActivityRecorder(engine, server, commits));
         ClusterSampler sampler = new ClusterSampler(commits);
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
@@ -200,6 +225,7 @@ public record ComputeNode(
                         : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         runtime.addService(() -> drainNode(commits, server, drainTimeout));
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
+        return server.getPort();
     }
 
     /** The first step of a shutdown, while all services still run. */

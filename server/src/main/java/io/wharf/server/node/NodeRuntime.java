@@ -3,6 +3,7 @@ package io.wharf.server.node;
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wharf.common.FatalErrors;
@@ -22,6 +23,8 @@ public final class NodeRuntime {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
 
     private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final CompositeMeterRegistry meters;
     private final @Nullable MonitoringServer monitoringServer;
     private volatile Supplier<NodeState> stateSupplier = () -> NodeState.STARTING;
     private volatile Supplier<String> causeSupplier = () -> "";
@@ -31,14 +34,33 @@ public final class NodeRuntime {
         FatalErrors.installHandler();
         addService(new NodeDirectory(directory).lockDirectory());
 
-        Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
-        // The console reads the meters of every node, also of one that serves no HTTP.
-        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        Metrics.addRegistry(registry);
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> {
+                            LOG.info("shutting down");
+                            closeServices();
+                        },
+                        "shutdown"));
+        meters = Metrics.globalRegistry;
         monitoringServer = monitoringAddress == null
                 ? null
                 : addService(new MonitoringServer(
                         monitoringAddress, registry, () -> stateSupplier.get(), () -> causeSupplier.get()));
+    }
+
+    /** Creates the runtime of private nodes inside this process. The caller closes their services. */
+    NodeRuntime() {
+        meters = new CompositeMeterRegistry();
+        monitoringServer = null;
+    }
+
+    boolean isPrivate() {
+        return !meters.equals(Metrics.globalRegistry);
+    }
+
+    /** Until this call, meters discard their samples. The console reads them also on a node that serves no HTTP. */
+    void startRecordingMeters() {
+        meters.add(registry);
     }
 
     /** Has no effect if the node serves no HTTP. */
@@ -54,7 +76,7 @@ public final class NodeRuntime {
     }
 
     MeterRegistry getMeterRegistry() {
-        return Metrics.globalRegistry;
+        return meters;
     }
 
     /** {@code newCauseSupplier} returns why the node is not up or declines work, or an empty string. */
@@ -67,8 +89,7 @@ public final class NodeRuntime {
         stateSupplier = newStateSupplier;
     }
 
-    private void closeServices() {
-        LOG.info("shutting down");
+    void closeServices() {
         for (AutoCloseable service : services) {
             // The lock is released by the exit itself, so that it also covers native threads that still run.
             if (!(service instanceof FileChannel)) {

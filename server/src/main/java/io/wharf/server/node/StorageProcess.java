@@ -62,6 +62,7 @@ public record StorageProcess(Configuration configuration, int index, Path direct
                                 zone, Duration.ofSeconds(configuration.storage().replacementDelaySeconds()))
                         .withOverrides(trustDisk, acceptDataLoss),
                 transport));
+        runtime.startRecordingMeters();
         Gauge.builder("wharf.storage.usable.bytes", () -> node.getStatus().usableBytes())
                 .register(runtime.getMeterRegistry());
         Gauge.builder(

@@ -1,4 +1,4 @@
-package io.wharf.server.cli;
+package io.wharf.server.node;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.wharf.common.memory.MemoryPool;
@@ -14,20 +14,20 @@ import java.util.concurrent.TimeUnit;
  * has already touched. Left alone, ZGC spreads them over the whole maximum heap, and on a virtual machine each first touch
  * is a fault in the host that can stall all threads. See journal/heap-growth.md.
  */
-final class HeapTarget {
+public final class HeapTarget {
     private static final long HEADROOM_BYTES = Math.clamp(MemoryPool.HEAP.getHeapBytes() / 5, 1L << 30, 3L << 30);
     private static final long PERIOD_MILLIS = 500;
 
     private HeapTarget() {}
 
     /** Returns nothing under another collector. */
-    static Optional<MemoryPoolMXBean> findZgcOldGeneration() {
+    public static Optional<MemoryPoolMXBean> findZgcOldGeneration() {
         return ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("ZGC Old Generation"))
                 .findFirst();
     }
 
-    static void startUpdates(MemoryPoolMXBean oldGeneration) {
+    public static void startUpdates(MemoryPoolMXBean oldGeneration) {
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("heap-target").daemon().factory());
         var _ = timer.scheduleWithFixedDelay(() -> updateLimit(oldGeneration), 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);

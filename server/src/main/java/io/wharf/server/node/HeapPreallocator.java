@@ -1,4 +1,4 @@
-package io.wharf.server.cli;
+package io.wharf.server.node;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -13,6 +13,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * meanwhile blocks every safepoint: for up to half a second on a virtual machine whose host backs memory on first touch. A
  * native call blocks none, and unlike a large initial heap it does not delay the start. See journal/heap-growth.md.
  */
-final class HeapPreallocator {
+public final class HeapPreallocator {
     private static final Logger LOG = LoggerFactory.getLogger(HeapPreallocator.class);
 
     /** ZGC's heap is this memory file, which it fills from offset 0. */
@@ -34,11 +35,13 @@ final class HeapPreallocator {
     private static final long MAX_HEADROOM_BYTES = 2L << 30;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    private static final AtomicBoolean STARTED = new AtomicBoolean();
+
     private HeapPreallocator() {}
 
-    /** Does nothing under another collector. */
-    static void startPreallocation() {
-        if (HeapTarget.findZgcOldGeneration().isEmpty()) {
+    /** Does nothing under another collector, or when it is called again. */
+    public static void startPreallocation() {
+        if (HeapTarget.findZgcOldGeneration().isEmpty() || STARTED.getAndSet(true)) {
             return;
         }
         Thread.ofPlatform().name("heap-preallocation").daemon().start(() -> {
