@@ -92,6 +92,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Where owners and grants live](access-lists.md)
 - [Subscriptions](subscriptions.md)
 - [Foreign keys](foreign-keys.md)
+- [Query history](query-history.md)
 - [Row security](row-security.md)
 - [Sequences and dumps](sequences-and-dumps.md)
 

@@ -1,11 +1,13 @@
 package io.wharf.engine;
 
+import com.google.common.base.Ascii;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.SqlState;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
@@ -20,6 +22,8 @@ import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SubscriptionHandler;
+import io.wharf.engine.history.HistoryEntry;
+import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.session.AdministrativeSessions;
 import io.wharf.engine.session.NodeServices;
@@ -33,6 +37,7 @@ import io.wharf.engine.session.StorageErrors;
 import io.wharf.engine.session.TemporarySchemas;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
@@ -46,11 +51,14 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL service of one compute node. It does not own the services that it is given. */
 public final class Engine implements SqlService, AutoCloseable {
     /** The collector waits for an unfinished change of a retention, so a node without sessions reads the policy too. */
     private static final int HEARTBEATS_PER_POLICY_REFRESH = 60;
+
+    private static final int MAX_NAME_LENGTH = 63;
 
     private final ScheduledThreadPoolExecutor timer;
     private final NodeServices services;
@@ -88,6 +96,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 sessions,
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
+                new QueryHistory(commitService.getEnvironment().store(), options.nodeId(), options.groupName()),
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(),
                 timer);
@@ -161,6 +170,34 @@ public final class Engine implements SqlService, AutoCloseable {
     /** Supplies the rows of a system table whose content only the caller knows. */
     public void supplySystemTable(String tableName, Supplier<List<Map<String, Object>>> rowSupplier) {
         services.suppliedTables().put(tableName, rowSupplier);
+    }
+
+    @Override
+    public void recordLogin(String userName, String databaseName, String clientAddress, @Nullable SqlState error) {
+        long nowMicros = TransactionManager.readClockMicros();
+        String roleId = error != null
+                ? ""
+                : services.policies()
+                        .getPolicy()
+                        .findRole(userName)
+                        .map(Role::id)
+                        .orElse("");
+        getQueryHistory()
+                .addEntry(
+                        new HistoryEntry.Key(
+                                HistoryEntry.Kind.LOGIN,
+                                Ascii.truncate(databaseName, MAX_NAME_LENGTH, ""),
+                                Ascii.truncate(userName, MAX_NAME_LENGTH, ""),
+                                roleId,
+                                clientAddress,
+                                error == null ? "" : error.getCode(),
+                                0),
+                        HistoryEntry.Usage.createForCalls(1, nowMicros, nowMicros, 0, 0));
+    }
+
+    /** The caller starts and closes it. */
+    public QueryHistory getQueryHistory() {
+        return services.queryHistory();
     }
 
     public void setSubscriptionHandler(SubscriptionHandler handler) {

@@ -172,22 +172,38 @@ final class ClientConnection implements SessionClient {
 
     private void serveLogin(Startup.Login login, int processId) {
         admission.admitLogin();
-        ScramAuthentication.authenticateUser(login.userName(), service.findVerifier(login.userName()), reader, writer);
+        try {
+            ScramAuthentication.authenticateUser(
+                    login.userName(), service.findVerifier(login.userName()), reader, writer);
+        } catch (WharfException error) {
+            recordLogin(login, error.getSqlState());
+            throw error;
+        }
         transport.markAuthenticated();
         registry.acquireSessionPermit();
         try (SqlSession session =
                         service.openSession(login.userName(), login.databaseName(), processId, login.settings(), this);
                 QueryHandler sessionHandler = new QueryHandler(session, reader, writer, registry.getMessageAccount())) {
             handler = sessionHandler;
+            recordLogin(login, null);
             OutputBuffer keyData = writer.beginMessage('K');
             keyData.writeInt(processId);
             keyData.writeInt(secretKey);
             writer.endMessage();
             writer.writeReadyForQuery(session.getTransactionStatus());
             dispatchMessages(sessionHandler);
+        } catch (WharfException error) {
+            if (handler == null) {
+                recordLogin(login, error.getSqlState());
+            }
+            throw error;
         } finally {
             registry.releaseSessionPermit();
         }
+    }
+
+    private void recordLogin(Startup.Login login, @Nullable SqlState error) {
+        service.recordLogin(login.userName(), login.databaseName(), transport.getClientAddress(), error);
     }
 
     private void dispatchMessages(QueryHandler sessionHandler) {

@@ -211,4 +211,8 @@ final class Transport {
             return count;
         }
     }
+
+    String getClientAddress() {
+        return socket.getInetAddress().getHostAddress();
+    }
 }

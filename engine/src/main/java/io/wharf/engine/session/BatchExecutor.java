@@ -31,7 +31,8 @@ record BatchExecutor(SessionState session) {
                 (StatementHandle) executions.getFirst().statement(),
                 executions.getFirst().parameters());
         session.activeStatement.activateRun(run);
-        return run.getCancellation().runWithCancellableWaits(() -> tryExecuteRun(run, executions, endsTransaction));
+        return run.measureWork(() ->
+                run.getCancellation().runWithCancellableWaits(() -> tryExecuteRun(run, executions, endsTransaction)));
     }
 
     private List<StatementResult> tryExecuteRun(
@@ -64,6 +65,7 @@ record BatchExecutor(SessionState session) {
             }
             return List.of();
         }
+        run.setCallCount(executions.size());
         if (endsTransaction) {
             session.transactions.commitTransaction();
         }

@@ -105,7 +105,8 @@ final class CommandExecutor {
             StatementHandle statement, List<@Nullable Object> parameters, boolean endsTransaction) {
         StatementRun run = new StatementRun(session, statement, parameters);
         session.activeStatement.activateRun(run);
-        return run.getCancellation().runWithCancellableWaits(() -> executeRun(run, endsTransaction));
+        return run.measureWork(
+                () -> run.getCancellation().runWithCancellableWaits(() -> executeRun(run, endsTransaction)));
     }
 
     private StatementResult executeRun(StatementRun run, boolean endsTransaction) {

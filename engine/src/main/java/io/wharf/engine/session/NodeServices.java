@@ -6,6 +6,7 @@ import io.wharf.engine.access.PolicyCache;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.api.SubscriptionHandler;
+import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
@@ -36,6 +37,7 @@ public record NodeServices(
         SessionRegistry sessions,
         SessionCanceller canceller,
         StatementHistory history,
+        QueryHistory queryHistory,
         Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
         AtomicReference<@Nullable SubscriptionHandler> subscriptions,
         ScheduledExecutorService timer) {}

@@ -16,6 +16,7 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexSize;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,12 @@ final class OperationalViews {
                                 session.getVisibleCatalog(snapshot.getCatalog()),
                                 viewer.isSuperuser()))
                         .orElse(List.of());
+            case "wharf_query_history" -> {
+                Duration window = Duration.ofHours(
+                        Long.parseLong(session.settings.getValues().getValue(Settings.QUERY_HISTORY_HOURS)));
+                yield Cancellation.callCancellably(
+                        () -> session.services.queryHistory().listRows(viewer, window));
+            }
             case "wharf_commits" -> {
                 viewer.requireSuperuser("read " + tableName);
                 yield Cancellation.callCancellably(() -> LogViews.listCommits(session, snapshot));

@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.store.StoreUnavailableException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a query. It keeps the query's snapshot pinned, makes the query active while it is read, and accounts for
@@ -51,11 +52,13 @@ final class QueryStream implements RowStream {
         activeStatement.activateRun(run);
         run.getCancellation().throwIfCancelled();
         try {
-            RowBatch batch = rows.readBatch();
+            RowBatch batch =
+                    run.measureWork(() -> Optional.ofNullable(rows.readBatch())).orElse(null);
             if (batch == null) {
                 activeStatement.stopTimeout();
                 close();
             } else {
+                run.addReturnedRows(batch.rowCount());
                 accountBytes(batch.getSizeBytes() + rows.getBufferedBytes());
             }
             return batch;

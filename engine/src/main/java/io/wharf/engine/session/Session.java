@@ -1,15 +1,18 @@
 package io.wharf.engine.session;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.StatementResult;
 import io.wharf.engine.api.SqlSession.TransactionStatus;
+import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.transaction.Transaction;
+import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
 import io.wharf.sql.parser.ParsedStatement;
@@ -20,14 +23,17 @@ import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of one session. It routes each statement, and translates storage failures. */
 public final class Session implements SqlSession {
-    private record UtilityHandle(Command.Utility command, List<SqlType> parameterTypes, UtilityExecutor executor)
+    private record UtilityHandle(
+            SharedStatement statement, Command.Utility command, List<SqlType> parameterTypes, UtilityExecutor executor)
             implements PreparedStatement {
         @Override
         public List<SqlType> getParameterTypes() {
@@ -52,6 +58,8 @@ public final class Session implements SqlSession {
             return null;
         }
     }
+
+    private static final Pattern DEFINITION_KEYWORD = Pattern.compile("(?i)create|alter|drop|grant|revoke");
 
     private final SessionState state;
     private final CommandExecutor commands;
@@ -90,7 +98,7 @@ public final class Session implements SqlSession {
         SharedStatement shared = (SharedStatement) statement;
         Command.Utility utility = shared.findUtility();
         if (utility != null) {
-            return new UtilityHandle(utility, parameterTypes, utilities);
+            return new UtilityHandle(shared, utility, parameterTypes, utilities);
         }
         try {
             return runPreparation(() -> commands.prepareStatement(shared, parameterTypes));
@@ -98,6 +106,7 @@ public final class Session implements SqlSession {
             if (shared.isPlainDdl() && parameterTypes.isEmpty() && CommandExecutor.dependsOnCatalog(e)) {
                 return new UnboundDdl(shared);
             }
+            recordWithoutRun(shared, shared.isDdl(), TransactionManager.readClockMicros(), e.getSqlState());
             throw e;
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
@@ -114,9 +123,7 @@ public final class Session implements SqlSession {
             PreparedStatement statement, List<@Nullable Object> parameters, boolean endsImplicitTransaction) {
         boolean endsTransaction = endsImplicitTransaction && !state.transactions.isInBlock();
         try {
-            PreparedStatement bound = statement instanceof UnboundDdl ddl
-                    ? runPreparation(() -> commands.prepareStatement(ddl.statement(), List.of()))
-                    : statement;
+            PreparedStatement bound = statement instanceof UnboundDdl ddl ? bindDdl(ddl.statement()) : statement;
             if (bound instanceof StatementHandle handle) {
                 if (handle.getLastPlan().getCommand() instanceof Command.Execute execute
                         && !(state.namedStatements.getStatement(execute.name()) instanceof StatementHandle)) {
@@ -132,7 +139,7 @@ public final class Session implements SqlSession {
             if (isCancellable(command)) {
                 state.activeStatement.continueRequest();
             }
-            StatementResult result = runPhase(() -> utilities.executeUtility(command, endsTransaction));
+            StatementResult result = executeUtility((UtilityHandle) statement, endsTransaction);
             state.settings.reportChanges(settingReporter);
             return result;
         } catch (StoreUnavailableException e) {
@@ -140,6 +147,45 @@ public final class Session implements SqlSession {
         } catch (WharfException e) {
             throw state.redactViolation(e);
         }
+    }
+
+    private StatementHandle bindDdl(SharedStatement statement) {
+        try {
+            return runPreparation(() -> commands.prepareStatement(statement, List.of()));
+        } catch (WharfException error) {
+            recordWithoutRun(statement, true, TransactionManager.readClockMicros(), error.getSqlState());
+            throw error;
+        }
+    }
+
+    private StatementResult executeUtility(UtilityHandle utility, boolean endsTransaction) {
+        long startMicros = TransactionManager.readClockMicros();
+        SqlState errorState = SqlState.CANNOT_CONNECT_NOW;
+        try {
+            StatementResult result = runPhase(() -> utilities.executeUtility(utility.command(), endsTransaction));
+            errorState = null;
+            return result;
+        } catch (WharfException error) {
+            errorState = error.getSqlState();
+            throw error;
+        } finally {
+            recordWithoutRun(
+                    utility.statement(),
+                    DEFINITION_KEYWORD
+                            .matcher(utility.statement().getNormalizedText())
+                            .lookingAt(),
+                    startMicros,
+                    errorState);
+        }
+    }
+
+    private void recordWithoutRun(
+            SharedStatement statement, boolean isDefinition, long startMicros, @Nullable SqlState error) {
+        state.recordStatement(
+                statement.getNormalizedText(),
+                isDefinition,
+                error,
+                HistoryEntry.Usage.createForCalls(1, startMicros, TransactionManager.readClockMicros(), 0, 0));
     }
 
     @Override
@@ -177,6 +223,7 @@ public final class Session implements SqlSession {
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
         } catch (WharfException e) {
+            Optional.ofNullable(state.activeStatement.findRun()).ifPresent(run -> run.setErrorState(e.getSqlState()));
             throw state.redactViolation(e);
         }
         becomeIdle();

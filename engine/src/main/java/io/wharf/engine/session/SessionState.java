@@ -12,6 +12,8 @@ import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.access.StatementRoles;
 import io.wharf.engine.api.SessionClient;
+import io.wharf.engine.history.HistoryEntry;
+import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.SessionLocks;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.settings.Setting;
@@ -175,6 +177,23 @@ final class SessionState implements TransactionManager.Listener {
             statements.getFirst().getNotices().forEach(this::sendNotice);
         }
         return statements;
+    }
+
+    /** A definition or a slow statement has an entry of its own. */
+    void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) {
+        services.queryHistory()
+                .addEntry(
+                        new HistoryEntry.Key(
+                                isDefinition ? HistoryEntry.Kind.DEFINITION : HistoryEntry.Kind.STATEMENT,
+                                getDatabaseName(),
+                                userName,
+                                loginAccess.getRoleId(),
+                                text,
+                                error == null ? "" : error.getCode(),
+                                isDefinition || usage.maxMicros() >= QueryHistory.SLOW_STATEMENT_MICROS
+                                        ? usage.startMicros()
+                                        : 0),
+                        usage);
     }
 
     WharfException redactViolation(WharfException error) {

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.history.QueryHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +16,6 @@ import java.util.stream.Stream;
  */
 public final class StatementHistory {
     private static final int CAPACITY = 1024;
-    private static final long SLOW_STATEMENT_MICROS = 100_000;
 
     /** It holds no reference to the session, its plan or its parameters. */
     record Entry(
@@ -46,7 +46,7 @@ public final class StatementHistory {
     private final RingBuffer slowOrFailedStatements = new RingBuffer();
 
     void addEntry(Entry entry) {
-        boolean fast = !entry.failed() && entry.durationMicros() < SLOW_STATEMENT_MICROS;
+        boolean fast = !entry.failed() && entry.durationMicros() < QueryHistory.SLOW_STATEMENT_MICROS;
         (fast ? fastStatements : slowOrFailedStatements).addEntry(entry);
     }
 

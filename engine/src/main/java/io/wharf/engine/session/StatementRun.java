@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -9,6 +10,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
+import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
@@ -26,12 +28,14 @@ import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.state.DatabaseState;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a prepared statement, with the settings and the time at which it started. */
@@ -50,6 +54,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private final GeneratedIds generatedIds = new GeneratedIds();
     private volatile long changedRowCount;
     private boolean recorded;
+    private final ReadStatistics reads = new ReadStatistics();
+    private long returnedRowCount;
+    private int callCount = 1;
+    private @Nullable SqlState errorState;
     private @Nullable PrivilegeCheck lastCheck;
     private @Nullable Principal lastEditUser;
     private @Nullable StatementVersions versions;
@@ -97,6 +105,17 @@ final class StatementRun implements StatementScope, SchemaHistory {
     void recordHistory(boolean failed) {
         if (!recorded) {
             recorded = true;
+            Command command = statement.getLastPlan().getCommand();
+            session.recordStatement(
+                    statement.getNormalizedText(),
+                    statement.getSharedStatement().isDdl() || command instanceof AccessEdit,
+                    failed ? errorState : null,
+                    HistoryEntry.Usage.createForCalls(
+                            callCount,
+                            getStatementStartMicros(),
+                            TransactionManager.readClockMicros(),
+                            Math.max(changedRowCount, returnedRowCount),
+                            reads.getFetchedBytes()));
             session.services
                     .history()
                     .addEntry(new StatementHistory.Entry(
@@ -110,6 +129,28 @@ final class StatementRun implements StatementScope, SchemaHistory {
                             failed,
                             getDisplayText()));
         }
+    }
+
+    /** Runs {@code work}, a part of this execution, and counts its reads and its error for the history. */
+    <T> T measureWork(Supplier<T> work) {
+        try {
+            return reads.measureReads(work);
+        } catch (WharfException error) {
+            errorState = error.getSqlState();
+            throw error;
+        }
+    }
+
+    void setErrorState(SqlState state) {
+        errorState = state;
+    }
+
+    void addReturnedRows(int rowCount) {
+        returnedRowCount += rowCount;
+    }
+
+    void setCallCount(int count) {
+        callCount = count;
     }
 
     /** Throws 25006 in a read-only transaction, unless the statement changes only rows of a temporary table. */

@@ -46,6 +46,13 @@ final class Normalizers {
         return value;
     }
 
+    static String normalizeCount(String name, String value) {
+        if (!value.matches("[1-9][0-9]{0,5}")) {
+            throw createInvalidValue(name, value);
+        }
+        return value;
+    }
+
     static String normalizeBoolean(String name, String value) {
         return switch (value.trim().toLowerCase(Locale.ROOT)) {
             case "on", "true", "t", "yes", "y", "1" -> "on";

@@ -29,6 +29,7 @@ public final class Settings {
     public static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
     public static final String IS_SUPERUSER = "is_superuser";
     public static final String LOCK_TIMEOUT = "lock_timeout";
+    public static final String QUERY_HISTORY_HOURS = "query_history_hours";
     public static final String READ_CONSISTENCY = "read_consistency";
     public static final String ROLE = "role";
     public static final String SEARCH_PATH = "search_path";
@@ -88,6 +89,7 @@ public final class Settings {
         add("default_tablespace", "", restrictValues(text, ""), "There are no tablespaces.");
         add(DEFAULT_ISOLATION, "repeatable read", isolation, "The isolation level of new transactions.");
         add(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR, "on", flag, "With off, DuckDB runs all queries of the session.");
+        add(QUERY_HISTORY_HOURS, "24", Normalizers::normalizeCount, "The hours that wharf_query_history shows.");
         add("extra_float_digits", "1", restrictValues(text, "1", "2", "3"), "Floats print in shortest exact form.");
         add(
                 IDLE_TRANSACTION_TIMEOUT,

@@ -12,6 +12,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ExtractedLiterals;
+import io.wharf.sql.parser.NormalizedText;
 import io.wharf.sql.parser.ParsedStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
     private volatile @Nullable LongConsumer sizeListener;
 
     private @Nullable SharedStatement uncommented;
+    private @Nullable String normalizedText;
 
     public SharedStatement(ParsedStatement syntax, QueryExecutor executor) {
         this.syntax = syntax;
@@ -52,6 +54,16 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
 
     public String getText() {
         return syntax.getText();
+    }
+
+    /** See {@link NormalizedText}. */
+    public String getNormalizedText() {
+        String text = uncommented != null ? uncommented.getNormalizedText() : normalizedText;
+        if (text == null) {
+            text = NormalizedText.normalizeStatement(syntax);
+            normalizedText = text;
+        }
+        return text;
     }
 
     public Command.@Nullable Utility findUtility() {

@@ -162,6 +162,10 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         return handle;
     }
 
+    public String getNormalizedText() {
+        return (literalForm == null ? statement : literalForm.statement()).getNormalizedText();
+    }
+
     /** Returns the parameters of the plan, given those of the client. */
     public List<@Nullable Object> convertParameters(List<@Nullable Object> parameters) {
         if (!extractedValues.isEmpty()) {

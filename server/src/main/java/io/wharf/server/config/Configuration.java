@@ -144,6 +144,7 @@ public record Configuration(
             long columnCacheMb,
             long queryMemoryMb,
             long retentionSeconds,
+            long queryHistoryDays,
             long distributedScanRows) {
         public Compute {
             checkRange("max_connections", maxConnections, 1, 1_000_000);
@@ -151,6 +152,7 @@ public record Configuration(
             checkRange("column_cache_mb", columnCacheMb, 0, Integer.MAX_VALUE);
             checkRange("query_memory_mb", queryMemoryMb, 0, Integer.MAX_VALUE);
             checkRange("retention_seconds", retentionSeconds, 0, Integer.MAX_VALUE);
+            checkRange("query_history_days", queryHistoryDays, 1, 36_500);
             checkRange("distributed_scan_rows", distributedScanRows, 1, Long.MAX_VALUE);
         }
     }

@@ -198,7 +198,10 @@ public record ComputeNode(
                 writeSplitter,
                 EngineOptions.createDefault(address.nodeId(), address.groupName(), cacheDirectory)));
 
-        engine.setSubscriptionHandler(runtime.addService(new SubscriptionService(engine, catalog, commits, keyPrefix)));
+        runtime.addService(engine.getQueryHistory())
+                .startTasks(Duration.ofDays(configuration.compute().queryHistoryDays()));
+        engine.setSubscriptionHandler(
+                runtime.addService(new SubscriptionService(engine, catalog, commits, keyPrefix)));
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();

@@ -100,6 +100,10 @@ CREATE TABLE wharf_databases (database_name name, preferred_group text, owner_gr
 CREATE TABLE wharf_statement_history (
     datname name, pid int, usename name, query_start timestamptz, duration_ms float8, changed_rows bigint, failed bool,
     query text);
+CREATE TABLE wharf_query_history (
+    kind text, group_name text, node_id text, datname name, usename name, first_start timestamptz, last_end timestamptz, calls bigint,
+    total_ms float8, min_ms float8, max_ms float8, cpu_ms float8, "rows" bigint, fetched_bytes bigint, error_code text, queryid bigint,
+    query text);
 CREATE TABLE wharf_node_usage (
     node_id text, session_count int, statement_count bigint, refusal_count bigint, cpu_seconds float8);
 CREATE TABLE wharf_commits (

@@ -71,6 +71,17 @@ SELECT coalesce(member, 0::oid) AS role_oid, object_oid, column_number, privileg
 FROM wharf_column_grants LEFT JOIN pg_roles r ON rolname = grantee LEFT JOIN wharf_effective_roles ON roleid = r.oid
 WHERE member IS NOT NULL OR grantee = 'PUBLIC';
 
+CREATE VIEW pg_stat_statements AS
+SELECT r.oid AS userid, d.oid AS dbid, true AS toplevel, queryid, query, sum(calls)::bigint AS calls, sum(total_ms) AS total_exec_time,
+       min(min_ms) AS min_exec_time, max(max_ms) AS max_exec_time, sum(total_ms) / sum(calls) AS mean_exec_time,
+       sum("rows")::bigint AS "rows"
+FROM wharf_query_history h LEFT JOIN pg_roles r ON rolname = usename LEFT JOIN pg_database d ON d.datname = h.datname
+WHERE kind <> 'login' AND error_code IS NULL GROUP BY r.oid, d.oid, queryid, query;
+
+CREATE VIEW pg_stat_user_tables AS
+SELECT c.oid AS relid, nspname AS schemaname, relname, live_rows AS n_live_tup, deleted_rows AS n_dead_tup
+FROM wharf_table_storage JOIN pg_namespace n ON nspname = schema_name JOIN pg_class c ON relnamespace = n.oid AND relname = table_name;
+
 CREATE VIEW pg_policies AS
 SELECT nspname AS schemaname, relname AS tablename, polname AS policyname,
        CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END AS permissive,

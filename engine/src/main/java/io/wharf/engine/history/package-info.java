@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.engine.history;
+
+import org.jspecify.annotations.NullMarked;
