@@ -12,6 +12,7 @@ public enum FormatFeature {
     NON_ASCII_INTERNAL_CHARS(2, "storing a non-ASCII \"char\""),
     ROW_SECURITY(3, "row security, a privilege on columns or a view option"),
     PARTIAL_ROWS(3, "a partial row"),
+    CONSOLE_PORTS(3, "the port of a console in a node report"),
     SUBSCRIPTIONS(3, "a subscription"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),

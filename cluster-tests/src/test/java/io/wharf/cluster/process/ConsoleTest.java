@@ -82,7 +82,7 @@ class ConsoleTest {
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<Boolean> query = threads.submit(() -> statement.execute("SELECT '<script>marker', pg_sleep(100)"));
             await().atMost(TIMEOUT).until(() -> readPage(adminLogin).contains("&lt;script&gt;marker"));
-            assertThat(readPage(adminLogin)).doesNotContain("<script");
+            assertThat(readPage(adminLogin)).containsOnlyOnce("<script").contains("src=\"console.js\"");
             assertThat(readPage(ANALYST_LOGIN)).doesNotContain("marker");
             statement.cancel();
             assertThatThrownBy(query::get).hasCauseInstanceOf(SQLException.class);
@@ -152,7 +152,7 @@ class ConsoleTest {
             throws IOException {
         FakeHttpExchange exchange = new FakeHttpExchange(clientAddress, serverAddress);
         exchange.getRequestHeaders().set("X-Forwarded-For", "127.0.0.1");
-        new ConsoleHandler(null, "ingest", null).handle(exchange);
+        new ConsoleHandler(null, "ingest", null, null).handle(exchange);
         assertThat(exchange.getResponseCode()).isEqualTo(expectedStatus);
         assertThat(exchange.getResponseHeaders().containsKey("WWW-Authenticate"))
                 .isEqualTo(expectedStatus == 401);
@@ -174,6 +174,32 @@ class ConsoleTest {
     }
 
     @Test
+    void showsADeadWitness() throws Exception {
+        cluster.killNode("witness");
+        awaitText("witness cannot serve", "Without a witness", "start-node witness");
+        cluster.startNode("witness");
+        awaitText("witness up", "All nodes serve.");
+    }
+
+    @Test
+    void showsTheHistoryAndTheSubscriptions() throws Exception {
+        cluster.executeSql(
+                "ingest-0",
+                "CREATE SUBSCRIPTION \"<i>feed\" CONNECTION 'host=127.0.0.1 user=u password=hunter2' PUBLICATION p WITH (connect = false, slot_name = NONE)");
+        for (String path : List.of("/history", "/subscriptions")) {
+            assertThat(sendRequest(createRequest("ingest-0", path, adminLogin)).body())
+                    .contains(
+                            "&lt;i&gt;feed",
+                            createRequest("etl-0", "/", "").build().uri().toString())
+                    .doesNotContain("hunter2");
+        }
+        assertThat(sendRequest(createRequest("ingest-0", "/history", ANALYST_LOGIN))
+                        .body())
+                .contains("Recent errors")
+                .doesNotContain("feed");
+    }
+
+    @Test
     void printsTheConsoleUrlOfEachComputeNode() throws Exception {
         assertThat(cluster.runWharf("cluster", "start"))
                 .contains(
@@ -191,15 +217,19 @@ class ConsoleTest {
         awaitText("etl-0 down", "&lt;b&gt;sales etl ingest ingest-0 up 2", "storage-1 up", "storage-2 unresponsive");
         awaitText(
                 "storage-2 cannot serve: its process does not answer",
+                "Redundancy is reduced",
+                "start-node storage-2",
                 "etl-0 cannot serve: its process is not running");
     }
 
     @Test
     @Order(Integer.MAX_VALUE - 1)
-    void omitsARemovedNode() throws Exception {
+    void showsARemovedNodeOnlyAsTheLastOfItsGroup() throws Exception {
         cluster.runWharf("cluster", "remove-node", "etl-0");
         await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(readPage(adminLogin)).doesNotContain("etl-0"));
+                .untilAsserted(() -> assertThat(readPage(adminLogin))
+                        .doesNotContain("group-etl", "etl-0 cannot serve")
+                        .contains("etl-0 was stopped or removed. Group etl has no other running node"));
     }
 
     @Test

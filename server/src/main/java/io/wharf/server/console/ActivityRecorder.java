@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.FormatFeature;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.pgwire.ProtocolServer;
@@ -32,7 +33,7 @@ public final class ActivityRecorder implements AutoCloseable {
             Thread.ofPlatform().name("activity-recorder").daemon().factory());
     private StatementCounts previousTotals = StatementCounts.ZERO;
 
-    public ActivityRecorder(Engine engine, ProtocolServer server, CommitService commits) {
+    public ActivityRecorder(Engine engine, ProtocolServer server, CommitService commits, int httpPort) {
         this.engine = engine;
         this.server = server;
         // Windows end at multiples of their length on the wall clock, so that those of a group's nodes can be added.
@@ -42,7 +43,11 @@ public final class ActivityRecorder implements AutoCloseable {
                 windowMillis - System.currentTimeMillis() % windowMillis,
                 windowMillis,
                 TimeUnit.MILLISECONDS);
-        commits.serveActivityReport(() -> createReport().encodeReport());
+        commits.serveActivityReport(() -> createReport(
+                        commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.CONSOLE_PORTS)
+                                ? httpPort
+                                : 0)
+                .encodeReport());
     }
 
     @Override
@@ -56,7 +61,7 @@ public final class ActivityRecorder implements AutoCloseable {
         previousTotals = totals;
     }
 
-    private synchronized NodeReport createReport() {
+    private synchronized NodeReport createReport(int httpPort) {
         return new NodeReport(
                 server.getSessionCount(),
                 ProcessHandle.current()
@@ -66,7 +71,8 @@ public final class ActivityRecorder implements AutoCloseable {
                         .toMillis(),
                 StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
-                selectLongestStatements(engine.listRunningStatements()));
+                selectLongestStatements(engine.listRunningStatements()),
+                httpPort);
     }
 
     /** The limit applies to each user, because the rendering node filters by user. */

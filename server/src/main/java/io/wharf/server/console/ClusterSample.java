@@ -10,6 +10,7 @@ import io.wharf.server.node.NodeState;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.protocol.Witnesses;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The state of the cluster at one time.
@@ -36,7 +39,7 @@ record ClusterSample(
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Asks all nodes at once, so that dead or paused nodes cost one timeout together. */
-    static ClusterSample collectSample(CommitService commits) {
+    static ClusterSample collectSample(CommitService commits, int witnessCount) {
         Topology topology = commits.getTopology();
         Map<String, NodeReport> reports = new ConcurrentHashMap<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -52,7 +55,9 @@ record ClusterSample(
                     && split.logStore() instanceof CircuitBreakingStore breaker
                     && breaker.getDelegate() instanceof ClusterStore cluster
                     && cluster.getStorage() instanceof ReplicatedObjectStore store) {
-                store.listNodes()
+                Stream.concat(
+                                store.listNodes().stream(),
+                                IntStream.range(0, witnessCount).mapToObj(Witnesses::getNodeIndex))
                         .forEach(index -> storageCalls.put(
                                 index,
                                 CompletableFuture.supplyAsync(() -> store.fetchNodeStatus(index, TIMEOUT), threads)));

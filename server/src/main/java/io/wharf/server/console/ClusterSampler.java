@@ -13,8 +13,9 @@ public final class ClusterSampler {
 
     private final Supplier<ClusterSample> samples;
 
-    public ClusterSampler(CommitService commits) {
-        samples = Suppliers.memoizeWithExpiration(() -> ClusterSample.collectSample(commits), SAMPLE_LIFETIME);
+    public ClusterSampler(CommitService commits, int witnessCount) {
+        samples = Suppliers.memoizeWithExpiration(
+                () -> ClusterSample.collectSample(commits, witnessCount), SAMPLE_LIFETIME);
     }
 
     ClusterSample getSample() {

@@ -10,10 +10,14 @@ import io.wharf.engine.Engine;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Visibility;
 import io.wharf.server.node.MonitoringServer;
+import io.wharf.server.subscription.SubscriptionService;
+import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConsoleHandler implements HttpHandler {
     private static final String BASIC_SCHEME = "Basic ";
+    private static final Duration TABLE_REFRESH_INTERVAL = Duration.ofSeconds(30);
 
     private final Engine engine;
     private final String groupName;
     private final ClusterSampler sampler;
+    private final SubscriptionService subscriptions;
 
-    public ConsoleHandler(Engine engine, String groupName, ClusterSampler sampler) {
+    public ConsoleHandler(Engine engine, String groupName, ClusterSampler sampler, SubscriptionService subscriptions) {
+        this.subscriptions = subscriptions;
         this.engine = engine;
         this.groupName = groupName;
         this.sampler = sampler;
@@ -36,11 +43,19 @@ public final class ConsoleHandler implements HttpHandler {
     @Override
     public void handle(HttpExchange exchange) throws IOException {
         Headers headers = exchange.getResponseHeaders();
-        headers.set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+        headers.set(
+                "Content-Security-Policy",
+                "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; frame-ancestors 'none'");
         headers.set("X-Content-Type-Options", "nosniff");
         headers.set("Cache-Control", "no-store");
-        if (!exchange.getRequestURI().getPath().equals("/")) {
-            sendError(exchange, HttpURLConnection.HTTP_NOT_FOUND, "the paths are /, /health and /metrics");
+        String path = exchange.getRequestURI().getPath();
+        if (path.equals("/console.js")) {
+            MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/javascript", ConsoleFrame.SCRIPT);
+        } else if (!Set.of("/", "/history", "/subscriptions").contains(path)) {
+            sendError(
+                    exchange,
+                    HttpURLConnection.HTTP_NOT_FOUND,
+                    "the paths are /, /history, /subscriptions, /health and /metrics");
         } else if (!exchange.getRequestMethod().equals("GET")) {
             headers.set("Allow", "GET");
             sendError(exchange, HttpURLConnection.HTTP_BAD_METHOD, "the console is read-only, and accepts only GET");
@@ -52,6 +67,8 @@ public final class ConsoleHandler implements HttpHandler {
         } else {
             try {
                 sendPage(exchange);
+            } catch (StoreUnavailableException error) {
+                sendError(exchange, HttpURLConnection.HTTP_UNAVAILABLE, error.getMessage());
             } catch (WharfException error) {
                 sendError(
                         exchange,
@@ -72,8 +89,20 @@ public final class ConsoleHandler implements HttpHandler {
             return;
         }
         viewer.get().requireGroupUsage(groupName);
-        String html = ConsolePage.createPage(sampler.getSample(), new Visibility(viewer.get(), groupName))
-                .renderHtml();
+        Visibility visibility = new Visibility(viewer.get(), groupName);
+        ClusterSample sample = sampler.getSample();
+        String path = exchange.getRequestURI().getPath();
+        String content = switch (path) {
+            case "/history" ->
+                TablesPage.createForHistory(engine.getQueryHistory().listRows(viewer.get(), TablesPage.HISTORY_WINDOW))
+                        .renderHtml();
+            case "/subscriptions" ->
+                TablesPage.createForSubscriptions(subscriptions.listAllSubscriptions(visibility))
+                        .renderHtml();
+            default -> ConsolePage.createPage(sample, visibility).renderHtml();
+        };
+        String html = ConsoleFrame.renderHtml(
+                sample, visibility, path.equals("/") ? ActivityRecorder.WINDOW : TABLE_REFRESH_INTERVAL, content);
         MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
     }
 

@@ -1,7 +1,5 @@
 package io.wharf.server.console;
 
-import com.google.common.io.Resources;
-import com.samskivert.mustache.Mustache;
 import com.samskivert.mustache.Template;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
@@ -10,34 +8,38 @@ import io.wharf.engine.access.Visibility;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.server.node.NodeState;
 import io.wharf.store.StorageNodeStatus;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
+import io.wharf.store.protocol.Witnesses;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** The values of the console's template, which escapes all of them. */
 record ConsolePage(
-        String userName,
-        Instant time,
-        int minuteCount,
+        List<TimeTick> timeTicks,
         List<String> problems,
         List<GroupPanel> groups,
         List<DatabaseRow> databases,
         boolean showsStorage,
         List<StorageRow> storageNodes,
         List<StatementRow> statements) {
-    private static final Template TEMPLATE = compileTemplate();
+    private static final Template TEMPLATE = ConsoleFrame.compileTemplate("console.html");
+
+    record TimeTick(long x, String label) {}
 
     record DatabaseRow(DatabaseRecord database, NodeState ownerState) {}
 
-    record StorageRow(int index, NodeState state, String freeSpace, String excludedNodes) {}
+    record StorageRow(int index, NodeState state, String freeSpace, String excludedNodes) {
+        String name() {
+            int witnessIndex = index - Witnesses.getNodeIndex(0);
+            return witnessIndex < 0 ? "storage-" + index : witnessIndex == 0 ? "witness" : "witness-" + witnessIndex;
+        }
+    }
 
     record StatementRow(String nodeId, RunningStatement statement, String elapsedTime) {}
 
@@ -61,10 +63,8 @@ record ConsolePage(
                         .orElseGet(() -> new StorageRow(node.getKey(), NodeState.UNRESPONSIVE, "", "")))
                 .toList();
         return new ConsolePage(
-                viewer.getRoleName(),
-                sample.time().truncatedTo(ChronoUnit.SECONDS),
-                minuteCount,
-                listProblems(sample, storageNodes),
+                listTimeTicks(sample.time(), minuteCount),
+                ClusterProblems.listProblems(sample, storageNodes),
                 nodeIdsByGroup.entrySet().stream()
                         .map(group -> GroupPanel.createPanel(
                                 group.getKey(), group.getValue(), sample, minuteCount * GroupPanel.WINDOWS_PER_MINUTE))
@@ -82,19 +82,6 @@ record ConsolePage(
 
     String renderHtml() {
         return TEMPLATE.execute(this);
-    }
-
-    /** A compute node that was shut down or removed is no problem. */
-    private static List<String> listProblems(ClusterSample sample, List<StorageRow> storageNodes) {
-        Map<String, NodeState> states = new LinkedHashMap<>();
-        storageNodes.forEach(node -> states.put("storage-" + node.index(), node.state()));
-        sample.topology().nodes().values().stream()
-                .filter(node -> node.state() != NodeRecord.State.STOPPED)
-                .forEach(node -> states.put(node.getNodeId(), sample.getNodeState(node.getNodeId())));
-        return states.entrySet().stream()
-                .filter(node -> node.getValue() != NodeState.UP)
-                .map(node -> node.getValue().describeProblem(node.getKey()))
-                .toList();
     }
 
     private static StorageRow describeStorageNode(int index, StorageNodeStatus status) {
@@ -116,13 +103,18 @@ record ConsolePage(
                 .toList();
     }
 
-    private static Template compileTemplate() {
-        try {
-            return Mustache.compiler()
-                    .compile(Resources.toString(
-                            Resources.getResource(ConsolePage.class, "console.html"), StandardCharsets.UTF_8));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+    /** The time axis has {@code minuteCount} minutes, and ends at {@code endTime}. */
+    private static List<TimeTick> listTimeTicks(Instant endTime, int minuteCount) {
+        int stepSeconds = minuteCount > 5 ? 120 : minuteCount > 2 ? 60 : 30;
+        long endSeconds = endTime.getEpochSecond();
+        return LongStream.iterate(
+                        endSeconds % stepSeconds,
+                        ageSeconds -> ageSeconds < 60L * minuteCount,
+                        ageSeconds -> ageSeconds + stepSeconds)
+                .mapToObj(ageSeconds -> new TimeTick(
+                        GroupPanel.PLOT_WIDTH - GroupPanel.PLOT_WIDTH * ageSeconds / (60L * minuteCount),
+                        LocalTime.ofInstant(Instant.ofEpochSecond(endSeconds - ageSeconds), ZoneOffset.UTC)
+                                .toString()))
+                .toList();
     }
 }

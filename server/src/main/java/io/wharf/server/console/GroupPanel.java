@@ -28,7 +28,7 @@ record GroupPanel(
         String statementPath,
         String errorPath,
         String refusalPath) {
-    private static final int PLOT_WIDTH = 300;
+    static final int PLOT_WIDTH = 300;
     private static final int PLOT_HEIGHT = 100;
     /** The latency axis is logarithmic, from 0.1 ms to 10 s. */
     private static final double MIN_LATENCY_MILLIS = 0.1;

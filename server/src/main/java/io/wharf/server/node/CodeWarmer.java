@@ -43,7 +43,7 @@ record CodeWarmer(Configuration configuration, Path directory) {
     private static final int MAX_PROBED_PEER_COUNT = 3;
     private static final String LOOPBACK_HOST = "127.0.0.1";
     private static final Configuration.Compute SETTINGS =
-            new Configuration.Compute(100, 256, 512, 256, 1, Long.MAX_VALUE);
+            new Configuration.Compute(100, 256, 512, 256, 1, 1, Long.MAX_VALUE);
 
     /**
      * Returns whether a later start of the node at {@code address} prolongs no outage: its group is new, the whole cluster was

@@ -200,8 +200,9 @@ public record ComputeNode(
 
         runtime.addService(engine.getQueryHistory())
                 .startTasks(Duration.ofDays(configuration.compute().queryHistoryDays()));
-        engine.setSubscriptionHandler(
-                runtime.addService(new SubscriptionService(engine, catalog, commits, keyPrefix)));
+        SubscriptionService subscriptions =
+                runtime.addService(new SubscriptionService(engine, catalog, commits, keyPrefix));
+        engine.setSubscriptionHandler(subscriptions);
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();
@@ -216,10 +217,11 @@ public record ComputeNode(
                         sqlAddress, configuration.compute().maxConnections(), clientTls),
                 awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
-        runtime.addService(new ActivityRecorder(engine, server, commits));
-        ClusterSampler sampler = new ClusterSampler(commits);
+        runtime.addService(new ActivityRecorder(engine, server, commits, runtime.getHttpPort()));
+        ClusterSampler sampler =
+                new ClusterSampler(commits, configuration.storage().witnesses().size());
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
-        runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler));
+        runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler, subscriptions));
         runtime.setCauseSupplier(() -> describeOversizedDatabases(commits.countOversizedDatabases()));
         runtime.markStarted(() -> !logStore.isAvailable()
                 ? NodeState.UNAVAILABLE

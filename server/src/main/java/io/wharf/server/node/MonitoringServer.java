@@ -71,6 +71,10 @@ public final class MonitoringServer implements AutoCloseable {
         return state == null ? NodeState.UNRESPONSIVE : NodeState.valueOf(state);
     }
 
+    int getPort() {
+        return server.getAddress().getPort();
+    }
+
     /** Serves all other paths with {@code handler}. */
     void setDefaultHandler(HttpHandler handler) {
         server.createContext("/", handler);

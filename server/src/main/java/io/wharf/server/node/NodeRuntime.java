@@ -63,6 +63,11 @@ public final class NodeRuntime {
         meters.add(registry);
     }
 
+    /** Returns 0 if the node serves no HTTP. */
+    int getHttpPort() {
+        return monitoringServer == null ? 0 : monitoringServer.getPort();
+    }
+
     /** Has no effect if the node serves no HTTP. */
     void serveConsole(HttpHandler handler) {
         if (monitoringServer != null) {

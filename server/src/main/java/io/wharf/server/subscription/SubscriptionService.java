@@ -4,9 +4,11 @@ import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Role;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.access.Visibility;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.sql.command.SubscriptionCommand;
@@ -83,18 +85,30 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 store.findProgress(entry.id())
                         .map(progress -> new SubscriptionViews(entry, progress, showsSecrets))
                         .ifPresent(views -> rows.addAll(
-                                switch (tableName) {
-                                    case "pg_subscription" ->
-                                        List.of(views.describeDefinition(
-                                                commits.openDatabase(databaseName)
-                                                        .getId(),
-                                                clusterId));
-                                    case "pg_subscription_rel" -> views.describeTables(schema);
-                                    default -> List.of(views.describeProgress());
-                                }));
+                                tableName.equals("pg_subscription_rel")
+                                        ? views.describeTables(schema)
+                                        : List.of(views.describeSubscription(
+                                                commits.openDatabase(databaseName), clusterId))));
             }
         }
         return rows;
+    }
+
+    /** Returns the rows of {@code pg_stat_subscription} of the databases that {@code visibility} shows. */
+    public List<Map<String, Object>> listAllSubscriptions(Visibility visibility) {
+        return commits.getTopology().getLiveDatabases().stream()
+                .filter(visibility::showsDatabase)
+                .flatMap(database -> {
+                    try (PinnedSnapshot snapshot = commits.getDatabase(database).acquireSnapshot(0, false)) {
+                        return listRows(
+                                "pg_stat_subscription",
+                                database.name(),
+                                snapshot.getState().getCatalog(),
+                                visibility.viewer().isSuperuser())
+                                .stream();
+                    }
+                })
+                .toList();
     }
 
     private LocalSession openSession(String databaseName) {

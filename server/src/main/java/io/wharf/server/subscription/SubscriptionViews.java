@@ -1,5 +1,6 @@
 package io.wharf.server.subscription;
 
+import io.wharf.commit.Database;
 import io.wharf.data.Interval;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.sql.system.ObjectIdentifiers;
@@ -10,13 +11,16 @@ import java.util.Map;
 
 /** The rows that the system tables have for one subscription. */
 record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progress progress, boolean showsSecrets) {
-    Map<String, Object> describeDefinition(String databaseId, String clusterId) {
+    /** Returns the columns of all system tables that have one row for a subscription. */
+    Map<String, Object> describeSubscription(Database database, String clusterId) {
         Subscription subscription = entry.definition();
         Map<String, Object> row = new HashMap<>(Map.of(
                 "oid",
                 getOid(),
                 "subdbid",
-                ObjectIdentifiers.hashName(databaseId),
+                ObjectIdentifiers.hashName(database.getId()),
+                "datname",
+                database.getName(),
                 "subname",
                 subscription.name(),
                 "subowner",
@@ -27,6 +31,7 @@ record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progre
                 subscription.hasOption("disable_on_error"),
                 "subpublications",
                 subscription.publicationNames()));
+        row.putAll(describeProgress());
         if (showsSecrets) {
             row.put("subconninfo", subscription.connection());
         }
@@ -56,8 +61,7 @@ record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progre
         return rows;
     }
 
-    /** Returns the columns of both {@code pg_stat_subscription} and {@code pg_stat_subscription_stats}. */
-    Map<String, Object> describeProgress() {
+    private Map<String, Object> describeProgress() {
         String position = Publisher.formatPosition(progress.position());
         Map<String, Object> row = new HashMap<>(Map.of(
                 "subid",
