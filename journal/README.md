@@ -93,6 +93,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Subscriptions](subscriptions.md)
 - [Foreign keys](foreign-keys.md)
 - [Query history](query-history.md)
+- [User-defined objects](user-objects.md)
 - [Row security](row-security.md)
 - [Sequences and dumps](sequences-and-dumps.md)
 

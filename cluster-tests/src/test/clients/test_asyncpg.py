@@ -13,6 +13,16 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
         async with connection.transaction():
             self.assertEqual(await connection.fetchval("SELECT $1::bigint[]", [1, 2]), [1, 2])
 
+    async def test_enum_is_a_parameter_and_a_copied_column(self):
+        connection = await asyncpg.connect()
+        self.addAsyncCleanup(connection.close)
+        await connection.execute("CREATE TYPE urgency AS ENUM ('low', 'high'); CREATE TABLE alerts (urgency urgency)")
+        await connection.execute("INSERT INTO alerts VALUES ($1)", "high")
+        await connection.copy_records_to_table("alerts", records=[("low",)])
+        with self.assertRaises(asyncpg.InvalidTextRepresentationError):
+            await connection.copy_records_to_table("alerts", records=[("unknown",)])
+        self.assertEqual(await connection.fetchval("SELECT array_agg(urgency) FROM alerts WHERE urgency > $1", "low"), ["high"])
+
     async def test_pool_resets_a_released_connection(self):
         async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
             await pool.execute("SELECT pg_advisory_lock(1); SET search_path = other")

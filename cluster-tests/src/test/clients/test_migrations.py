@@ -28,6 +28,29 @@ class MigrationTest(unittest.TestCase):
             with self.assertRaises(sa.exc.IntegrityError):
                 connection.exec_driver_sql("INSERT INTO crates VALUES (0)")
 
+    def test_alembic_creates_and_reflects_enums_foreign_keys_and_computed_columns(self):
+        engine = sa.create_engine("postgresql+psycopg://")
+        self.addCleanup(engine.dispose)
+        with engine.begin() as connection:
+            operations = Operations(MigrationContext.configure(connection))
+            stage = sa.Enum("open", "closed", name="ticket_stage")
+            table = operations.create_table(
+                "tickets",
+                sa.Column("id", sa.Integer, primary_key=True),
+                sa.Column("stage", stage, server_default="open"),
+                sa.Column("parent_id", sa.Integer, sa.ForeignKey("tickets.id", ondelete="CASCADE")),
+                sa.Column("is_root", sa.Boolean, sa.Computed("parent_id IS NULL", persisted=True)),
+            )
+            operations.bulk_insert(table, [{"stage": "closed"}, {"stage": "open"}])
+            self.assertEqual(connection.scalars(sa.select(table.c.stage).order_by("stage")).all(), ["open", "closed"])
+            inspector = sa.inspect(connection)
+            columns = inspector.get_columns("tickets")
+            self.assertEqual(columns[1]["type"].enums, ["open", "closed"])
+            self.assertTrue(columns[3]["computed"]["persisted"])
+            self.assertEqual(inspector.get_foreign_keys("tickets")[0]["options"], {"ondelete": "CASCADE"})
+            operations.drop_table("tickets")
+            stage.drop(connection)
+
     def test_django_migrates_its_applications(self):
         conf.settings.configure(
             DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": os.environ["PGDATABASE"]}},

@@ -108,4 +108,3 @@ SELECT * FROM strict_keys;
 CREATE TABLE invalid (a text GENERATED ALWAYS AS IDENTITY);
 CREATE TABLE invalid (a serial DEFAULT 1);
 CREATE TABLE invalid (a int GENERATED ALWAYS AS IDENTITY (START WITH 0));
-CREATE TABLE invalid (a int, b int GENERATED ALWAYS AS (a + 1) STORED); -- refused

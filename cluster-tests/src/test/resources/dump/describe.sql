@@ -29,6 +29,9 @@ TABLE sales.revenue ORDER BY 1;
 TABLE sales.named_customers ORDER BY 1;
 TABLE carrier_lines;
 TABLE distinct_carriers;
+TABLE parcels ORDER BY stage;
+TABLE sent_parcels ORDER BY stage;
+SELECT * FROM list_parcels('sent') ORDER BY 1;
 
 -- Each sequence continues after the restored rows.
 BEGIN;

@@ -86,3 +86,23 @@ ALTER TABLE "Order Lines" ADD CONSTRAINT ordered_by FOREIGN KEY (customer_id) RE
     ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED;
 COMMENT ON CONSTRAINT ordered_by ON "Order Lines" IS 'The buyer';
 ALTER TABLE "Order Lines" ADD FOREIGN KEY (customer_id) REFERENCES carriers NOT VALID;
+
+CREATE TYPE sales.stage AS ENUM ('packed', 'sent', 'delivered');
+COMMENT ON TYPE sales.stage IS 'Of a parcel';
+ALTER TYPE sales.stage OWNER TO dump_owner;
+CREATE DOMAIN grams AS numeric(8, 1) NOT NULL DEFAULT 1 CONSTRAINT is_positive CHECK (VALUE > 0);
+CREATE FUNCTION compute_postage(weight numeric, rate int DEFAULT 2) RETURNS numeric LANGUAGE sql IMMUTABLE STRICT
+    AS 'SELECT weight * rate';
+CREATE TABLE parcels (
+    id int PRIMARY KEY,
+    stage sales.stage NOT NULL DEFAULT 'packed',
+    history sales.stage[],
+    weight grams,
+    postage numeric(10, 2) GENERATED ALWAYS AS (compute_postage(weight)) STORED,
+    next_id int GENERATED ALWAYS AS (id + 1));
+CREATE UNIQUE INDEX ON parcels (weight) WHERE stage = 'sent';
+CREATE FUNCTION list_parcels(minimum sales.stage) RETURNS TABLE (id int, weight grams) LANGUAGE sql STABLE
+    AS 'SELECT id, weight FROM public.parcels WHERE stage >= minimum';
+COMMENT ON FUNCTION list_parcels IS 'From a stage on';
+CREATE VIEW sent_parcels AS SELECT id, stage, compute_postage(weight, 3) AS express FROM parcels WHERE stage > 'packed';
+INSERT INTO parcels VALUES (1, 'delivered', '{packed,sent}', 2.5), (2, DEFAULT, NULL, DEFAULT), (3, 'sent', '{}', 4);

@@ -46,6 +46,9 @@ public final class Casts {
         if (from.elementType() != null && to.elementType() != null) {
             return findCastContext(from.elementType(), to.elementType());
         }
+        if (from.name() != null || to.name() != null) {
+            return Optional.ofNullable(findEnumContext(from, to));
+        }
         return Optional.ofNullable(findKindContext(from.kind(), to.kind()));
     }
 
@@ -69,6 +72,15 @@ public final class Casts {
             elements.add(castValue(element, from.elementType(), to.elementType(), context, timeZone));
         }
         return elements;
+    }
+
+    private static @Nullable CastContext findEnumContext(SqlType from, SqlType to) {
+        if (from.isSameType(to) || from.kind() == TypeKind.UNKNOWN) {
+            return CastContext.IMPLICIT;
+        } else if (!STRING_KINDS.contains(from.kind()) || !STRING_KINDS.contains(to.kind())) {
+            return null;
+        }
+        return to.name() == null ? CastContext.ASSIGNMENT : from.name() == null ? CastContext.EXPLICIT : null;
     }
 
     private static @Nullable CastContext findKindContext(TypeKind from, TypeKind to) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingValueText the value, in text format, of rows written before the column was added; null for NULL
  * @param hasAsciiCollation whether the collation is "C" or "POSIX", in which only ASCII characters are letters
  * @param notNullName the name of the NOT NULL constraint; null if there is none, or if it has the default name
+ * @param domainId the domain whose base type is {@code type}, or 0
+ * @param generation present for a generated column, whose expression is {@code defaultSql}
  */
 public record ColumnDefinition(
         int id,
@@ -22,7 +24,27 @@ public record ColumnDefinition(
         @Nullable String defaultSql,
         @Nullable String missingValueText,
         boolean hasAsciiCollation,
-        @Nullable String notNullName) {
+        @Nullable String notNullName,
+        long domainId,
+        @Nullable Generation generation) {
+    /** Both kinds are computed when a row is written. The names are stored. */
+    public enum Generation {
+        STORED,
+        VIRTUAL
+    }
+
+    public ColumnDefinition(
+            int id,
+            String name,
+            SqlType type,
+            boolean notNull,
+            @Nullable String defaultSql,
+            @Nullable String missingValueText,
+            boolean hasAsciiCollation,
+            @Nullable String notNullName) {
+        this(id, name, type, notNull, defaultSql, missingValueText, hasAsciiCollation, notNullName, 0, null);
+    }
+
     public ColumnDefinition(
             int id,
             String name,
@@ -39,7 +61,16 @@ public record ColumnDefinition(
 
     public ColumnDefinition withName(String newName) {
         return new ColumnDefinition(
-                id, newName, type, notNull, defaultSql, missingValueText, hasAsciiCollation, notNullName);
+                id,
+                newName,
+                type,
+                notNull,
+                defaultSql,
+                missingValueText,
+                hasAsciiCollation,
+                notNullName,
+                domainId,
+                generation);
     }
 
     public ColumnDefinition withNotNull(boolean newNotNull) {
@@ -51,11 +82,23 @@ public record ColumnDefinition(
                 defaultSql,
                 missingValueText,
                 hasAsciiCollation,
-                newNotNull ? notNullName : null);
+                newNotNull ? notNullName : null,
+                domainId,
+                generation);
     }
 
     public ColumnDefinition withNotNullName(@Nullable String newName) {
-        return new ColumnDefinition(id, name, type, notNull, defaultSql, missingValueText, hasAsciiCollation, newName);
+        return new ColumnDefinition(
+                id,
+                name,
+                type,
+                notNull,
+                defaultSql,
+                missingValueText,
+                hasAsciiCollation,
+                newName,
+                domainId,
+                generation);
     }
 
     /** Returns the name of the NOT NULL constraint, given that this is a column of {@code tableName}. */
@@ -63,14 +106,65 @@ public record ColumnDefinition(
         return notNullName == null ? tableName + "_" + name + "_not_null" : notNullName;
     }
 
+    public ColumnDefinition withType(SqlType newType, long newDomainId) {
+        return new ColumnDefinition(
+                id,
+                name,
+                newType,
+                notNull,
+                defaultSql,
+                missingValueText,
+                hasAsciiCollation,
+                notNullName,
+                newDomainId,
+                generation);
+    }
+
+    public ColumnDefinition withGeneration(@Nullable Generation newGeneration) {
+        return new ColumnDefinition(
+                id,
+                name,
+                type,
+                notNull,
+                defaultSql,
+                missingValueText,
+                hasAsciiCollation,
+                notNullName,
+                domainId,
+                newGeneration);
+    }
+
+    /** Returns the OID of the declared type, which may be a domain. */
+    public int getTypeOid() {
+        return domainId == 0 ? type.getClientOid() : UserObject.computeOid(domainId);
+    }
+
     public ColumnDefinition withDefaultSql(@Nullable String newDefaultSql) {
         return new ColumnDefinition(
-                id, name, type, notNull, newDefaultSql, missingValueText, hasAsciiCollation, notNullName);
+                id,
+                name,
+                type,
+                notNull,
+                newDefaultSql,
+                missingValueText,
+                hasAsciiCollation,
+                notNullName,
+                domainId,
+                generation);
     }
 
     public ColumnDefinition withMissingValueText(@Nullable String newMissingValueText) {
         return new ColumnDefinition(
-                id, name, type, notNull, defaultSql, newMissingValueText, hasAsciiCollation, notNullName);
+                id,
+                name,
+                type,
+                notNull,
+                defaultSql,
+                newMissingValueText,
+                hasAsciiCollation,
+                notNullName,
+                domainId,
+                generation);
     }
 
     /**

@@ -3,8 +3,8 @@ package io.wharf.data;
 import java.util.List;
 import java.util.Map;
 
-/** A table, view or sequence. They share one namespace within a schema. */
-public sealed interface RelationDefinition permits TableDefinition, ViewDefinition, SequenceDefinition {
+/** A table, view, sequence or {@link UserObject}. They share one namespace within a schema. */
+public sealed interface RelationDefinition permits TableDefinition, ViewDefinition, SequenceDefinition, UserObject {
     /** The key in {@link #comments} of the comment on the relation itself. */
     int RELATION_COMMENT_KEY = -1;
 

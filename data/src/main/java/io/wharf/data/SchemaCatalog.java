@@ -60,4 +60,9 @@ public interface SchemaCatalog {
     default List<TableReference> listReferences(long tableId) {
         return TableReference.indexReferences(this).get(tableId);
     }
+
+    /** Returns the functions named {@code functionName} in all schemas. */
+    default List<FunctionDefinition> listFunctions(String functionName) {
+        return FunctionDefinition.indexFunctions(this).get(functionName);
+    }
 }

@@ -3,6 +3,7 @@ package io.wharf.data;
 import io.wharf.common.WharfException;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The session state that expressions can read. */
@@ -86,5 +87,15 @@ public interface SessionContext {
     /** Returns the id under which other sessions can import the transaction's snapshot until it ends. */
     default String exportSnapshot() {
         throw WharfException.createUnsupported("pg_export_snapshot outside a session");
+    }
+
+    /** Returns the name of the enum or domain, or of its array type, that has {@code oid}. */
+    default Optional<String> findTypeName(long oid) {
+        return Optional.empty();
+    }
+
+    /** The inverse of {@link #findTypeName}. */
+    default Optional<Long> findTypeOid(String typeName) {
+        return Optional.empty();
     }
 }

@@ -3,6 +3,7 @@ package io.wharf.data;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  *     time or timestamp; {@link #UNSPECIFIED} if there is none
  * @param scale the scale of a numeric. If it is {@link #UNSPECIFIED}, each value has its own scale
  * @param elementType the element type of an array, otherwise null
+ * @param name present for an enum, whose values are its labels as text. Only the binder and clients distinguish it from text, and {@link #equals} does not
  */
 public record SqlType(
-        TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
+        TypeKind kind,
+        int precision,
+        int scale,
+        @Nullable SqlType elementType,
+        @Nullable TypeName name) {
     public static final int UNSPECIFIED = -1;
     /** The largest precision whose unscaled values fit a long. */
     public static final int MAX_SHORT_NUMERIC_PRECISION = 18;
@@ -45,6 +51,30 @@ public record SqlType(
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
     private static final @Nullable SqlType[] TYPES_BY_OID = indexTypesByOid();
+
+    public SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
+        this(kind, precision, scale, elementType, null);
+    }
+
+    public static SqlType createNamed(TypeName name) {
+        return new SqlType(TypeKind.TEXT, UNSPECIFIED, UNSPECIFIED, null, name);
+    }
+
+    /** Returns the {@code name} of this type or of its elements. */
+    public @Nullable TypeName findScalarName() {
+        return elementType == null ? name : elementType.name;
+    }
+
+    /** Returns the id of the enum that is this type or its element type, or 0. */
+    public long getEnumId() {
+        TypeName scalarName = findScalarName();
+        return scalarName != null ? scalarName.id() : 0;
+    }
+
+    /** Returns whether the types differ at most in their modifiers. */
+    public boolean isSameType(SqlType other) {
+        return getOid() == other.getOid() && getEnumId() == other.getEnumId();
+    }
 
     public static SqlType of(TypeKind kind) {
         return of(kind, UNSPECIFIED);
@@ -91,6 +121,9 @@ public record SqlType(
 
     /** Returns the OID by which clients know the type, which differs from {@link #getOid} for a {@link CatalogType}. */
     public int getClientOid() {
+        if (getEnumId() != 0) {
+            return UserObject.computeOid(getEnumId()) + (elementType == null ? 0 : 1);
+        }
         return CatalogType.findByType(this)
                 .map(CatalogType::getOid)
                 .or(() -> Optional.ofNullable(elementType)
@@ -148,6 +181,9 @@ public record SqlType(
     public String toString() {
         if (elementType != null) {
             return elementType + "[]";
+        }
+        if (this.name != null) {
+            return this.name.parts().getLast();
         }
         String name = kind.getDisplayName();
         if (precision == UNSPECIFIED || kind == TypeKind.OID || kind == TypeKind.TEXT) {

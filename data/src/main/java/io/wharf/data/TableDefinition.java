@@ -225,12 +225,13 @@ public record TableDefinition(
                 foreignKeys);
     }
 
-    /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads. */
+    /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads, and of the generated ones. */
     public BitSet getIndexedColumnIds() {
         BitSet columnIds = new BitSet();
         primaryKey.forEach(index -> columnIds.set(columns.get(index).id()));
         indexes.forEach(index -> index.columnIds().forEach(columnIds::set));
         foreignKeys.forEach(key -> key.columnIds().forEach(columnIds::set));
+        columns.stream().filter(column -> column.generation() != null).forEach(column -> columnIds.set(column.id()));
         return columnIds;
     }
 }

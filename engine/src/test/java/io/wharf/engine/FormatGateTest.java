@@ -36,6 +36,10 @@ class FormatGateTest {
                         "GRANT SELECT (c) ON t TO PUBLIC",
                         "CREATE VIEW v WITH (security_invoker) AS TABLE t",
                         "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree)",
+                        "CREATE TYPE mood AS ENUM ()",
+                        "CREATE DOMAIN amount int",
+                        "CREATE FUNCTION f() RETURNS int RETURN 1",
+                        "CREATE TABLE g (a int GENERATED ALWAYS AS (1) STORED)",
                         "CREATE ROLE auditor BYPASSRLS")) {
                     assertThat(session.expectError(sql, "55000")).hasMessageContaining("finalize-upgrade");
                 }

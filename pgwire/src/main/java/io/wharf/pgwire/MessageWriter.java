@@ -138,7 +138,7 @@ final class MessageWriter {
 
     void writeParameterDescription(List<SqlType> types) {
         beginMessage('t').writeShort(types.size());
-        types.forEach(type -> buffer.writeInt(type.getOid()));
+        types.forEach(type -> buffer.writeInt(type.getEnumId() == 0 ? type.getOid() : type.getClientOid()));
         endMessage();
     }
 

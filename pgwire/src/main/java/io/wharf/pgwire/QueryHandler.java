@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.UserObject;
 import io.wharf.data.format.EncodedValues;
 import io.wharf.engine.api.NamedObjects;
 import io.wharf.engine.api.SqlSession;
@@ -133,7 +134,8 @@ final class QueryHandler implements AutoCloseable {
         while (parameterTypes.size() < declaredCount) {
             int oid = reader.readInt();
             parameterTypes.add(
-                    oid == 0
+                    // The use of a parameter implies its enum or domain.
+                    oid == 0 || oid >= UserObject.FIRST_OID
                             ? SqlType.UNKNOWN
                             : SqlType.findByOid(oid)
                                     .orElseThrow(() ->

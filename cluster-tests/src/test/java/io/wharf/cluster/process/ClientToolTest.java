@@ -49,14 +49,19 @@ class ClientToolTest {
     @Test
     void flywayAppliesEachMigrationOnceFromTwoNodesAndCleans(@TempDir Path directory) throws Exception {
         cluster.runClient(NODE, "", "createdb", "--owner=admin", "migrated").getCheckedOutput();
-        Files.writeString(
-                directory.resolve("V1__create.sql"), "CREATE TABLE parcels (id serial PRIMARY KEY, weight int);");
+        Files.writeString(directory.resolve("V1__create.sql"), """
+                CREATE TYPE stage AS ENUM ('packed', 'sent');
+                CREATE DOMAIN grams int CHECK (VALUE > 0);
+                CREATE FUNCTION is_heavy(weight int) RETURNS boolean LANGUAGE sql AS 'SELECT weight > 1';
+                CREATE TABLE parcels (id serial PRIMARY KEY, weight grams, stage stage);
+                CREATE TABLE scans (parcel_id int REFERENCES parcels);
+                """);
         Files.writeString(
                 directory.resolve("V2__fill.sql"),
                 "ALTER TABLE parcels ADD note text; INSERT INTO parcels (weight) VALUES (5);");
         Files.writeString(
                 directory.resolve("R__views.sql"),
-                "CREATE OR REPLACE VIEW heavy AS SELECT * FROM parcels WHERE weight > 1;");
+                "CREATE OR REPLACE VIEW heavy AS SELECT * FROM parcels WHERE is_heavy(weight);");
 
         CompletableFuture<Integer> otherCount = CompletableFuture.supplyAsync(
                 () -> createFlyway("ingest-0", directory).migrate().migrationsExecuted, Thread::startVirtualThread);

@@ -200,7 +200,7 @@ public final class BinaryFormat {
         int dimensionCount = input.getInt();
         input.getInt(); // the has-nulls flag
         int elementOid = input.getInt();
-        if (elementOid != elementType.getOid()) {
+        if (elementOid != elementType.getOid() && elementOid != elementType.getClientOid()) {
             throw new WharfException(
                     SqlState.DATATYPE_MISMATCH,
                     "binary data has array element type " + elementOid + " instead of expected "

@@ -126,7 +126,10 @@ final class PlanEncoding {
     }
 
     private static ScalarFunction resolveFunction(String name, List<SqlType> argumentTypes) {
-        return Stream.of(FunctionCatalog.CHECK_VIOLATION, FunctionCatalog.POLICY_VIOLATION)
+        return Stream.of(
+                        FunctionCatalog.CHECK_VIOLATION,
+                        FunctionCatalog.NULL_VIOLATION,
+                        FunctionCatalog.POLICY_VIOLATION)
                 .filter(function -> function.name().equals(name))
                 .findAny()
                 .orElseGet(() -> FunctionCatalog.resolveScalar(name, argumentTypes));

@@ -13,6 +13,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.binder.BindEnvironment;
@@ -77,7 +78,8 @@ final class AccessEditPlanner {
                         (edit.forSequences()
                                         ? RelationIndex.of(catalog).getSequences().stream()
                                         : catalog.getRelations().stream()
-                                                .filter(relation -> !(relation instanceof SequenceDefinition)))
+                                                .filter(relation -> relation instanceof TableDefinition
+                                                        || relation instanceof ViewDefinition))
                                 .filter(relation -> edit.schemaNames().contains(relation.schemaName()))
                                 .toList());
             }
@@ -333,7 +335,8 @@ final class AccessEditPlanner {
                 .orElseThrow(() ->
                         GrantEditor.createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
         checker.requireSchemaUsage(relation);
-        if ((kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
+        if ((kind == SchemaSyntax.ObjectKind.TABLE && relation instanceof UserObject)
+                || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
                 || (kind == SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,

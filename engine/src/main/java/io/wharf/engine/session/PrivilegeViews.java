@@ -16,6 +16,7 @@ import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
@@ -176,7 +177,7 @@ final class PrivilegeViews {
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         for (RelationDefinition relation : Iterables.concat(
-                catalog.getRelations(),
+                Iterables.filter(catalog.getRelations(), each -> !(each instanceof UserObject)),
                 Iterables.filter(RelationIndex.of(catalog).getSequences(), SequenceDefinition::implicit))) {
             addRows(
                     rows,

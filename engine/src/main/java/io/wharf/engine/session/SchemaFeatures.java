@@ -6,6 +6,7 @@ import io.wharf.data.InternalChars;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.encoding.SequenceEncoding;
 import java.util.EnumSet;
@@ -37,6 +38,10 @@ final class SchemaFeatures {
     private static void addFeatures(RelationDefinition relation, Set<FormatFeature> features) {
         if (relation instanceof TableDefinition table && !table.foreignKeys().isEmpty()) {
             features.add(FormatFeature.FOREIGN_KEYS);
+        }
+        if (relation instanceof UserObject
+                || relation.columns().stream().anyMatch(column -> column.generation() != null)) {
+            features.add(FormatFeature.USER_OBJECTS);
         }
         if (relation instanceof ViewDefinition view && !view.options().isEmpty()) {
             features.add(FormatFeature.ROW_SECURITY);

@@ -37,6 +37,7 @@ import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemRows;
+import io.wharf.sql.system.UserObjectNames;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
 import java.time.ZoneId;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -319,8 +321,22 @@ final class StatementContext implements SessionContext {
     public @Nullable String findViewText(long oid) {
         BindEnvironment environment = createEnvironment(Objects.requireNonNull(lastCatalog));
         return RelationIndex.of(environment.catalog()).findByOid(oid).orElse(null) instanceof ViewDefinition view
-                ? ViewTexts.formatQuery(view, environment)
+                ? createObjectNames().expandReferences(ViewTexts.formatQuery(view, environment))
                 : null;
+    }
+
+    @Override
+    public Optional<String> findTypeName(long oid) {
+        return createObjectNames().findTypeName(oid);
+    }
+
+    @Override
+    public Optional<Long> findTypeOid(String typeName) {
+        return createObjectNames().findTypeOid(typeName);
+    }
+
+    private UserObjectNames createObjectNames() {
+        return new UserObjectNames(session.getVisibleCatalog(Objects.requireNonNull(lastCatalog)), boundSearchPath);
     }
 
     @Override

@@ -1,17 +1,12 @@
 package io.wharf.engine.write;
 
-import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
-import io.wharf.data.CheckConstraint;
-import io.wharf.data.IndexDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
-import io.wharf.data.SequenceDefinition;
-import io.wharf.data.TableDefinition;
-import io.wharf.data.ViewDefinition;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,17 +67,7 @@ final class DefinitionLimit {
     }
 
     private static long measureText(RelationDefinition relation) {
-        Stream<String> expressions = switch (relation) {
-            case SequenceDefinition _ -> Stream.empty();
-            case ViewDefinition view -> Stream.of(view.querySql());
-            case TableDefinition table ->
-                Streams.concat(
-                        table.columns().stream().flatMap(column -> Stream.ofNullable(column.defaultSql())),
-                        table.columns().stream().flatMap(column -> Stream.ofNullable(column.missingValueText())),
-                        table.checks().stream().map(CheckConstraint::sql),
-                        table.indexes().stream().map(IndexDefinition::toString));
-        };
-        return Stream.concat(expressions, relation.comments().values().stream())
+        return Stream.concat(ObjectReferences.streamTexts(relation), relation.comments().values().stream())
                 .mapToLong(String::length)
                 .sum();
     }

@@ -29,6 +29,9 @@ public final class ColumnNames {
             return name;
         }
         return switch (expression) {
+            case ExpressionSyntax.TypeCast cast
+            when cast.type().findScalarName() != null ->
+                Objects.requireNonNull(cast.type().findScalarName()).parts().getLast();
             case ExpressionSyntax.TypeCast cast ->
                 Objects.requireNonNullElse(cast.type().elementType(), cast.type())
                         .kind()

@@ -1,5 +1,6 @@
 package io.wharf.sql.ast;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.CommentKey;
 import io.wharf.data.ForeignKey;
 import io.wharf.data.Identity;
@@ -18,7 +19,10 @@ public sealed interface SchemaSyntax extends StatementSyntax {
         SCHEMA,
         TABLE,
         VIEW,
-        SEQUENCE
+        SEQUENCE,
+        TYPE,
+        DOMAIN,
+        FUNCTION
     }
 
     /** An expression with its source text. */
@@ -37,7 +41,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             @Nullable SourceExpression defaultClause,
             @Nullable IdentityClause identity,
             List<CheckElement> checks,
-            List<ForeignKeyElement> foreignKeys)
+            List<ForeignKeyElement> foreignKeys,
+            ColumnDefinition.@Nullable Generation generation)
             implements TableElement {}
 
     record IdentityClause(
@@ -77,11 +82,16 @@ public sealed interface SchemaSyntax extends StatementSyntax {
         }
     }
 
+    record ObjectStatement(ObjectSyntax statement) implements SchemaSyntax {}
+
     record CreateSequence(NewRelation relation, SequenceOptions options) implements SchemaSyntax {}
 
     record SetSequenceOptions(SequenceOptions options) implements Alteration {}
 
     record AddIdentity(String columnName, IdentityClause clause) implements Alteration {}
+
+    /** DROP EXPRESSION if {@code clause} is null. */
+    record SetExpression(String columnName, @Nullable SourceExpression clause) implements Alteration {}
 
     record DropIdentity(String columnName, boolean ifExists) implements Alteration {}
 
@@ -130,7 +140,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             boolean withIndexes,
             boolean withChecks,
             boolean withIdentities,
-            boolean withComments)
+            boolean withComments,
+            boolean withGenerated)
             implements TableElement {}
 
     record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists, boolean dropOnCommit) {

@@ -151,6 +151,12 @@ final class AlterBinder {
                     builder.addCheck(check);
                     typeChanges.requireRewrite();
                 }
+                case SchemaSyntax.SetExpression set -> {
+                    builder.setExpression(set.columnName(), set.clause());
+                    if (set.clause() != null) {
+                        typeChanges.requireRewrite();
+                    }
+                }
                 case SchemaSyntax.AddIdentity add -> builder.convertToIdentity(add.columnName(), add.clause());
                 case SchemaSyntax.SetIdentityKind set -> builder.changeIdentity(set.columnName(), set.kind());
                 case SchemaSyntax.DropIdentity drop -> {
@@ -233,6 +239,18 @@ final class AlterBinder {
         builder.addUniqueConstraints(add.column().uniqueConstraints());
         add.column().foreignKeys().forEach(new ForeignKeyBinder(context, builder)::addKey);
         SchemaSyntax.SourceExpression clause = add.column().defaultClause();
+        if (column.generation() != null) {
+            builder.setExpression(name, clause);
+            typeChanges.requireRewrite();
+            return;
+        } else if (column.domainId() != 0) {
+            TableDefinition table = builder.build();
+            typeChanges.fillColumn(
+                    column,
+                    new WriteTarget(context, table, null)
+                            .bindDefault(table.columns().indexOf(column)));
+            return;
+        }
         if (clause != null) {
             Expression expression = WriteTarget.bindDefault(context, clause.expression(), column);
             if (Expressions.anyMatch(
@@ -270,6 +288,16 @@ final class AlterBinder {
         if (drop.ifExists() && builder.findColumn(name).isEmpty()) {
             notices.add(builder.describeColumn(name) + " does not exist, skipping");
             return;
+        }
+        for (ColumnDefinition generated :
+                new GeneratedColumns(context, builder.build()).listDependents(builder.getColumn(name))) {
+            if (!drop.cascade()) {
+                throw new WharfException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop column %s because generated column %s depends on it"
+                                .formatted(name, generated.name()));
+            }
+            dropColumn(table, builder, new SchemaSyntax.DropColumn(generated.name(), false, true));
         }
         List<RelationDefinition> views =
                 listViewsUsingColumn(table, builder.getColumn(name).id());

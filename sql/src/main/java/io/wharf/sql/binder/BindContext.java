@@ -4,6 +4,7 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -16,9 +17,11 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
+import io.wharf.sql.system.UserObjectNames;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -69,6 +72,8 @@ final class BindContext {
     private @Nullable Map<Integer, SqlType> literalTypes;
     private long remainingNodeCount;
     private int depth;
+    private final List<FunctionDefinition> expandedFunctions = new ArrayList<>(0);
+    private final List<Long> volatileReadTableIds = new ArrayList<>(0);
     private boolean mayLackRows;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
@@ -194,7 +199,7 @@ final class BindContext {
     }
 
     void recordLiteralType(Expression literal, SqlType type) {
-        if (literalTypes != null) {
+        if (literalTypes != null && !isInFunction()) {
             literalTypes.put(findOffset(literal), type);
         }
     }
@@ -321,7 +326,7 @@ final class BindContext {
 
     /** Remembers where this instance of {@code expression} was written, for errors that are found later. */
     Expression recordOffset(Expression expression, int offset) {
-        if (source != null || literalTypes != null) {
+        if ((source != null || literalTypes != null) && !isInFunction()) {
             sourceOffsets.put(expression, offset);
         }
         return expression;
@@ -390,6 +395,54 @@ final class BindContext {
         }
     }
 
+    /** Runs {@code binder} on the body of {@code function}, which means what it would in the text of the caller's statement. */
+    <T> T bindFunctionBody(FunctionDefinition function, Supplier<T> binder) {
+        if (expandedFunctions.contains(function)) {
+            throw WharfException.createUnsupported("the recursive function " + function.functionName());
+        }
+        String statementSource = source;
+        boolean wasRecording = zonedLiterals.isRecording();
+        int scanCount = scannedTableIds.size();
+        source = function.bodySql();
+        zonedLiterals.setRecording(false);
+        expandedFunctions.add(function);
+        try {
+            return relations.bindAsInvoker(() -> columnUses.bindSeparateText(binder));
+        } finally {
+            expandedFunctions.removeLast();
+            zonedLiterals.setRecording(wasRecording);
+            source = statementSource;
+            if (Collections.disjoint(
+                    function.attributes(),
+                    Set.of(FunctionDefinition.Attribute.IMMUTABLE, FunctionDefinition.Attribute.STABLE))) {
+                volatileReadTableIds.addAll(scannedTableIds.subList(scanCount, scannedTableIds.size()));
+            }
+        }
+    }
+
+    boolean isInFunction() {
+        return !expandedFunctions.isEmpty();
+    }
+
+    /** In PostgreSQL, such a function sees the earlier rows of the calling statement. */
+    void rejectVolatileReads(TableDefinition target) {
+        if (volatileReadTableIds.contains(target.id())) {
+            throw WharfException.createUnsupported("a VOLATILE function that reads the table that its caller writes")
+                    .withHint("Declare it STABLE.");
+        }
+    }
+
+    /** Stored text names types and functions only by their ids. */
+    UserObjectNames getObjectNames() {
+        return new UserObjectNames(
+                environment.catalog(),
+                isInStoredText()
+                        ? List.of()
+                        : environment.searchPath().isEmpty() && isInFunction()
+                                ? List.of(expandedFunctions.getLast().schemaName())
+                                : environment.searchPath());
+    }
+
     /** Returns the mutable list for {@link BoundStatement#definitionPlans}. */
     List<Plan> getDefinitionPlans() {
         return definitionPlans;
@@ -454,7 +507,7 @@ final class BindContext {
 
     /** Gives {@code error} the position of {@code offset}, unless it has a position. */
     WharfException locateError(WharfException error, int offset) {
-        return source == null || offset == NO_OFFSET || error.getPosition() != 0
+        return source == null || isInFunction() || offset == NO_OFFSET || error.getPosition() != 0
                 ? error
                 : error.withPosition(SourcePositions.toPosition(source, offset));
     }

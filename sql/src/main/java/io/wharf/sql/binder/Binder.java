@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.sql.ast.ObjectSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -109,6 +110,8 @@ public final class Binder {
             case SchemaSyntax.CreatePolicy create -> new PolicyBinder(context).bindCreate(create);
             case SchemaSyntax.AlterPolicy alter -> new PolicyBinder(context).bindAlter(alter);
             case SchemaSyntax.DropPolicy drop -> new PolicyBinder(context).bindDrop(drop);
+            case SchemaSyntax.ObjectStatement(ObjectSyntax statement) ->
+                new ObjectBinder(context).bindStatement(statement);
             case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);

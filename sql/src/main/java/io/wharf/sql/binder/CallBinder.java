@@ -89,6 +89,11 @@ final class CallBinder {
     }
 
     Expression bindCall(FunctionCall call) {
+        FunctionCalls functions = new FunctionCalls(binder);
+        FunctionCalls.Match match = functions.findMatch(call);
+        if (match != null) {
+            return functions.expandScalar(match);
+        }
         String name = resolveName(call);
         if (name.chars().noneMatch(Character::isLetter) && !context.isInStoredText()) {
             // Operators are in the same registry, under their symbols.
@@ -119,8 +124,7 @@ final class CallBinder {
      * Only a stored definition of an earlier release has such a call.
      */
     private Expression rebindJsonbExtreme(String name, FunctionCall call, Expression bound) {
-        if (!(name.equals("min") || name.equals("max"))
-                || !SqlType.JSONB.equals(bound.type().elementType())) {
+        if (!isExtreme(name) || !SqlType.JSONB.equals(bound.type().elementType())) {
             return bound;
         }
         Expression texts = bindCall(new FunctionCall(
@@ -214,6 +218,10 @@ final class CallBinder {
     }
 
     Expression createFunctionCall(String name, List<Expression> arguments) {
+        Expression enumCall = new Enums(context).findCall(name, arguments, this);
+        if (enumCall != null) {
+            return enumCall;
+        }
         return SystemCatalog.findMacro(name, arguments.size())
                 .map(macro -> new CatalogCalls(binder).expandMacro(macro, arguments))
                 .orElseGet(() ->
@@ -261,6 +269,36 @@ final class CallBinder {
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
         }
+        SqlType valueType =
+                arguments.isEmpty() ? SqlType.UNKNOWN : arguments.getLast().type();
+        if (valueType.getEnumId() != 0
+                && (modifiers.withinGroup() || isExtreme(name) || (modifiers.distinct() && name.equals("array_agg")))) {
+            Enums enums = new Enums(context);
+            return enums.convertFromRank(
+                    createAggregateCall(
+                            name,
+                            call,
+                            modifiers,
+                            arguments.stream().map(enums::convertToRank).toList(),
+                            SortExpression.mapAll(orderBy, enums::convertToRank)),
+                    valueType);
+        } else if (modifiers.distinct() && orderBy.stream().anyMatch(key -> Enums.isEnum(key.expression()))) {
+            throw WharfException.createUnsupported(name + " with DISTINCT and ORDER BY an enum");
+        }
+        return createAggregateCall(name, call, modifiers, arguments, orderBy);
+    }
+
+    private static boolean isExtreme(String name) {
+        return name.equals("min") || name.equals("max");
+    }
+
+    private Expression createAggregateCall(
+            String name,
+            FunctionCall call,
+            CallModifiers modifiers,
+            List<Expression> arguments,
+            List<SortExpression> sortKeys) {
+        List<SortExpression> orderBy = sortKeys;
         AggregateFunction function =
                 resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
@@ -351,7 +389,7 @@ final class CallBinder {
         }
         context.getTextForms().checkArguments(name, Coercions.getTypes(arguments));
         AggregateFunction function = FunctionCatalog.resolveAggregate(name, Coercions.getTypes(arguments));
-        if ((name.equals("min") || name.equals("max")) && !context.isInStoredText()) {
+        if (isExtreme(name) && !context.isInStoredText()) {
             Comparisons.checkComparable(function.resultType(), true);
         }
         return function;
@@ -389,10 +427,16 @@ final class CallBinder {
                     (modifiers.distinct() ? "DISTINCT" : modifiers.orderBy().isEmpty() ? "FILTER" : "ORDER BY")
                             + " in a call of window function " + name);
         }
+        Enums enums = new Enums(context);
+        SqlType rankedType =
+                isExtreme(name) && arguments.size() == 1 ? arguments.getFirst().type() : SqlType.UNKNOWN;
+        if (rankedType.getEnumId() != 0) {
+            arguments = List.of(enums.convertToRank(arguments.getFirst()));
+        }
         AggregateFunction function =
                 resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
         Expression filter = bindFilter(modifiers, argumentBinder);
-        return clause.windows()
+        Expression result = clause.windows()
                 .addCall(
                         function,
                         coercions.coerceArguments(arguments, function.argumentTypes()).stream()
@@ -401,5 +445,6 @@ final class CallBinder {
                         filter,
                         window,
                         argumentBinder);
+        return enums.convertFromRank(result, rankedType);
     }
 }

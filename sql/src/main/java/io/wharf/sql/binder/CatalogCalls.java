@@ -25,6 +25,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectIdentifiers;
 import io.wharf.sql.system.SystemCatalog;
+import io.wharf.sql.system.UserObjectNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -299,7 +300,13 @@ final class CatalogCalls {
         } else if (!isName) {
             return coercions.coerce(operand, SqlType.OID, CastContext.EXPLICIT);
         } else if (literal != null && typeName.equals("regtype")) {
-            return new Expression.Constant(SqlType.OID, TypeNameFunctions.parseTypeOid(literal));
+            return new Expression.Constant(
+                    SqlType.OID,
+                    new UserObjectNames(
+                                    context.getEnvironment().catalog(),
+                                    context.getEnvironment().searchPath())
+                            .findTypeOid(literal)
+                            .orElseGet(() -> TypeNameFunctions.parseTypeOid(literal)));
         } else if (literal != null && typeName.equals("regproc")) {
             return new Expression.Constant(SqlType.OID, Procedures.parseName(literal));
         }

@@ -122,8 +122,13 @@ final class Checks {
         bindText(context, table, sql, Field.referenceSymbols(context.createSymbols(table.getColumnTypes())));
     }
 
-    private static Expression bindText(BindContext context, TableDefinition table, String sql, List<Expression> row) {
+    static Expression bindText(BindContext context, TableDefinition table, String sql, List<Expression> row) {
         return context.bindStoredText(() -> bindCondition(context, table, Parser.parseExpression(sql), row));
+    }
+
+    /** Returns whether {@link #createTest} can fail. */
+    static boolean hasTests(TableDefinition table) {
+        return !table.checks().isEmpty() || table.columns().stream().anyMatch(UserTypes::hasUserType);
     }
 
     /** Returns an expression that is true unless {@code row} violates a constraint of {@code table}, which is error 23514. */
@@ -135,6 +140,10 @@ final class Checks {
     static Expression createTest(
             BindContext context, TableDefinition table, List<Expression> row, IntFunction<Expression> nullTests) {
         List<Expression.When> whens = new ArrayList<>();
+        for (int index = 0; index < row.size(); index++) {
+            whens.addAll(new UserTypes(context)
+                    .listViolationBranches(row.get(index), table.columns().get(index)));
+        }
         // NOT NULL takes precedence, and the table writer reports it.
         for (int index = 0; index < row.size(); index++) {
             if (table.columns().get(index).notNull()) {

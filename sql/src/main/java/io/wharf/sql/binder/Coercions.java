@@ -17,7 +17,9 @@ import io.wharf.sql.system.CatalogVectors;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gives literals and parameters their types, and inserts casts. A cast of a constant is evaluated at once. */
@@ -59,17 +61,21 @@ final class Coercions {
     @Nullable
     Expression findCoercion(Expression expression, SqlType target, CastContext castContext) {
         SqlType source = expression.type();
-        if (source.equals(target)) {
+        if (source.equals(target) && source.isSameType(target)) {
             return expression;
         }
         if (source.kind() == TypeKind.UNKNOWN) {
             return context.getCollations().recordCopy(coerceUnknown(expression, target, castContext), expression);
         }
-        boolean allowed = source.getOid() == target.getOid()
+        boolean allowed = source.isSameType(target)
                 || Casts.findCastContext(source, target)
                         .filter(required -> required.compareTo(castContext) <= 0)
                         .isPresent();
-        return allowed ? createCast(expression, target, castContext) : null;
+        if (!allowed) {
+            return null;
+        }
+        Expression cast = createCast(expression, target, castContext);
+        return target.getEnumId() == 0 ? cast : new Enums(context).convertText(cast, target);
     }
 
     Expression coerce(Expression expression, SqlType target, CastContext castContext) {
@@ -110,6 +116,9 @@ final class Coercions {
      */
     @Nullable
     Expression findLiteralValue(ExpressionSyntax syntax, SqlType type) {
+        if (type.getEnumId() != 0) {
+            return null;
+        }
         ZoneId timeZone = context.getLiteralTimeZone();
         try {
             Object value = switch (syntax) {
@@ -160,13 +169,14 @@ final class Coercions {
 
     /** Returns the type that {@code construct}, such as CASE or UNION, gives {@code alternatives}. */
     SqlType selectCommonType(List<Expression> alternatives, String construct) {
+        Set<SqlType> builtInTypes = new HashSet<>();
         // A NULL fits any modifiers, so it does not take part.
         List<SqlType> types = alternatives.stream()
                 .filter(alternative -> !(isUnknown(alternative)
                         && alternative instanceof Expression.Constant constant
                         && constant.value() == null))
                 .map(Expression::type)
-                .distinct()
+                .filter(type -> type.getEnumId() != 0 || builtInTypes.add(type))
                 .toList();
         if (types.size() == 1 && CatalogVectors.isZeroBased(types.getFirst())) {
             return types.getFirst();
@@ -236,6 +246,9 @@ final class Coercions {
             }
         } else {
             return createNull(target);
+        }
+        if (target.getEnumId() != 0) {
+            return new Enums(context).convertText(typed, target);
         }
         return baseType.equals(target) ? typed : createCast(typed, target, castContext);
     }

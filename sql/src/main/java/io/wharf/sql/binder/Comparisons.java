@@ -64,6 +64,9 @@ final class Comparisons {
 
     /** Returns whether values of the two types compare without a cast. */
     static boolean isDirectlyComparable(SqlType source, SqlType target) {
+        if (source.getEnumId() != target.getEnumId()) {
+            return false;
+        }
         return source.getOid() == target.getOid()
                 || (INTEGER_KINDS.contains(source.kind()) && INTEGER_KINDS.contains(target.kind()))
                 || (STRING_KINDS.contains(source.kind())
@@ -90,7 +93,14 @@ final class Comparisons {
 
     Expression compareValues(String symbol, Expression left, Expression right) {
         SqlType type = selectOperandType(symbol, left.type(), right.type());
-        return new Expression.Comparison(getOperator(symbol), coerceOperand(left, type), coerceOperand(right, type));
+        return new Expression.Comparison(
+                getOperator(symbol),
+                selectKey(symbol, coerceOperand(left, type)),
+                selectKey(symbol, coerceOperand(right, type)));
+    }
+
+    private Expression selectKey(String symbol, Expression operand) {
+        return isOrdering(symbol) ? new Enums(context).convertToRank(operand) : operand;
     }
 
     Expression compareRows(String symbol, List<Expression> left, List<Expression> right) {
@@ -190,7 +200,8 @@ final class Comparisons {
                 ? array
                 : coercions.coerce(
                         array, SqlType.createArray(TypeResolution.widenType(elementType, type)), CastContext.IMPLICIT);
-        return new Expression.ArrayComparison(getOperator(symbol), all, coerceOperand(operand, type), elements);
+        return new Expression.ArrayComparison(
+                getOperator(symbol), all, selectKey(symbol, coerceOperand(operand, type)), selectKey(symbol, elements));
     }
 
     Expression compareWithQuery(String symbol, boolean all, List<Expression> operands, BoundQuery query) {
@@ -204,8 +215,8 @@ final class Comparisons {
         for (int index = 0; index < operands.size(); index++) {
             Expression output = coercions.resolveUnknown(query.outputs().get(index));
             SqlType type = selectOperandType(symbol, operands.get(index).type(), output.type());
-            left.add(coerceOperand(operands.get(index), type));
-            right.add(coerceOperand(output, type));
+            left.add(selectKey(symbol, coerceOperand(operands.get(index), type)));
+            right.add(selectKey(symbol, coerceOperand(output, type)));
         }
         return new Expression.SubqueryComparison(
                 getOperator(symbol), all, left, Projection.projectOutputs(context, query.input(), right));
@@ -243,7 +254,7 @@ final class Comparisons {
         return type;
     }
 
-    private static boolean isImplicit(SqlType source, SqlType target) {
+    static boolean isImplicit(SqlType source, SqlType target) {
         return Casts.findCastContext(source, target).orElse(CastContext.EXPLICIT) == CastContext.IMPLICIT;
     }
 

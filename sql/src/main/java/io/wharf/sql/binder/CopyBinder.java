@@ -1,9 +1,12 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.StatementSyntax;
@@ -64,9 +67,10 @@ final class CopyBinder {
             return bindCopyFrom(context.getRelations().resolveWrittenTable(table.name()));
         }
         int offset = BindContext.NO_OFFSET;
-        List<QuerySyntax.SelectItem> items = copy.columnNames().isEmpty()
+        List<Identifier> columnNames = listColumnNames();
+        List<QuerySyntax.SelectItem> items = columnNames.isEmpty()
                 ? List.of(new QuerySyntax.SelectItem(new ExpressionSyntax.Star(List.of(), offset), null))
-                : copy.columnNames().stream()
+                : columnNames.stream()
                         .map(name -> new QuerySyntax.SelectItem(
                                 new ExpressionSyntax.ColumnReference(new QualifiedName(List.of(name.name()), offset)),
                                 null))
@@ -81,12 +85,34 @@ final class CopyBinder {
                 bindOptions(query.columns().stream().map(ResultColumn::name).toList()));
     }
 
+    /** Returns the columns to copy, which exclude generated ones. An empty list stands for all. */
+    private List<Identifier> listColumnNames() {
+        if (!(copy.source() instanceof TableSyntax.NamedTable named)
+                || !(context.getRelations().findRelation(named.name()).orElse(null) instanceof TableDefinition table)) {
+            return copy.columnNames();
+        }
+        List<String> generatedNames =
+                Lists.transform(new GeneratedColumns(context, table).listColumns(), ColumnDefinition::name);
+        for (Identifier name : copy.columnNames()) {
+            if (generatedNames.contains(name.name())) {
+                throw new WharfException(
+                        SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name.name() + "\" is a generated column");
+            }
+        }
+        return generatedNames.isEmpty() || !copy.columnNames().isEmpty()
+                ? copy.columnNames()
+                : Field.getColumnNames(table).stream()
+                        .filter(name -> !generatedNames.contains(name))
+                        .map(name -> new Identifier(name, BindContext.NO_OFFSET))
+                        .toList();
+    }
+
     private Command bindCopyFrom(TableDefinition table) {
         if (copy.where() != null) {
             throw WharfException.createUnsupported("COPY FROM with WHERE");
         }
         List<ResultColumn> columns = new WriteTarget(context, table, null)
-                .resolveColumns(copy.columnNames()).stream()
+                .resolveColumns(listColumnNames()).stream()
                         .map(table.columns()::get)
                         .map(column -> new ResultColumn(column.name(), column.type()))
                         .toList();
@@ -100,7 +126,7 @@ final class CopyBinder {
                 InsertBinder.createInsert(
                         context,
                         new WriteTarget(context, table, null).applyRowSecurity(),
-                        copy.columnNames(),
+                        listColumnNames(),
                         BoundQuery.of(input, names)));
     }
 

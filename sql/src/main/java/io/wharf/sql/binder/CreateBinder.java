@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Iterables;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -68,7 +69,7 @@ final class CreateBinder {
         return new WharfException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
 
-    private String selectSchema(QualifiedName name, boolean temporary) {
+    String selectSchema(QualifiedName name, boolean temporary) {
         String schemaName = relations.findSchemaName(name);
         if (temporary || (schemaName != null && SystemCatalog.isTemporarySchema(schemaName))) {
             if (schemaName != null && !SystemCatalog.isTemporarySchema(schemaName)) {
@@ -162,6 +163,12 @@ final class CreateBinder {
                             SqlState.FEATURE_NOT_SUPPORTED, "cannot use an existing index in CREATE TABLE");
             }
         }
+        for (SchemaSyntax.ColumnElement column :
+                Iterables.filter(create.elements(), SchemaSyntax.ColumnElement.class)) {
+            if (column.generation() != null) {
+                builder.setExpression(column.name().name(), column.defaultClause());
+            }
+        }
         checks.forEach(builder::addCheck);
         keys.forEach(builder::setPrimaryKey);
         builder.addUniqueConstraints(uniqueConstraints);
@@ -175,13 +182,19 @@ final class CreateBinder {
         if (source instanceof SequenceDefinition) {
             DropBinder.checkKind(source, SchemaSyntax.ObjectKind.TABLE);
         }
-        source.columns()
-                .forEach(column -> builder.addColumn(
-                        column.name(),
-                        column.type(),
-                        column.notNull(),
-                        like.withDefaults() ? column.defaultSql() : null,
-                        column.hasAsciiCollation()));
+        for (ColumnDefinition column : source.columns()) {
+            boolean copiesExpression = column.generation() == null ? like.withDefaults() : like.withGenerated();
+            builder.addColumn(
+                    column.name(),
+                    column.type(),
+                    column.notNull(),
+                    copiesExpression ? column.defaultSql() : null,
+                    column.hasAsciiCollation());
+            builder.replaceColumn(
+                    column.name(),
+                    copy -> copy.withType(column.type(), column.domainId())
+                            .withGeneration(copiesExpression ? column.generation() : null));
+        }
         Map<Integer, Integer> copiedIds = source.columns().stream()
                 .collect(Collectors.toMap(
                         ColumnDefinition::id,
@@ -328,8 +341,11 @@ final class CreateBinder {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change name of view column \"" + before.name() + "\" to \"" + after.name() + "\"");
-            } else if (!before.type().equals(after.type())
-                    && !deriveColumnTypes((ViewDefinition) replaced).get(index).equals(after.type())) {
+            } else if (before.type().getEnumId() != after.type().getEnumId()
+                    || (!before.type().equals(after.type())
+                            && !deriveColumnTypes((ViewDefinition) replaced)
+                                    .get(index)
+                                    .equals(after.type()))) {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change data type of view column \"" + before.name() + "\" from " + before.type()

@@ -2,11 +2,15 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.FunctionDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -33,7 +37,9 @@ final class DropBinder {
     }
 
     static String describeRelation(RelationDefinition relation) {
-        return getKind(relation).name().toLowerCase(Locale.ROOT) + " " + Keywords.quoteIdentifier(relation.name());
+        return getKind(relation).name().toLowerCase(Locale.ROOT) + " "
+                + Keywords.quoteIdentifier(
+                        relation instanceof FunctionDefinition function ? function.functionName() : relation.name());
     }
 
     static ObjectKind getKind(RelationDefinition relation) {
@@ -41,6 +47,8 @@ final class DropBinder {
             case TableDefinition _ -> ObjectKind.TABLE;
             case ViewDefinition _ -> ObjectKind.VIEW;
             case SequenceDefinition _ -> ObjectKind.SEQUENCE;
+            case TypeDefinition type -> type.base() == null ? ObjectKind.TYPE : ObjectKind.DOMAIN;
+            case FunctionDefinition _ -> ObjectKind.FUNCTION;
         };
     }
 
@@ -53,16 +61,14 @@ final class DropBinder {
         RelationResolver.checkUserSchema(relation.schemaName());
     }
 
-    /** Returns {@code roots}, followed by the views that depend on them directly or indirectly. */
+    /** Returns {@code roots}, followed by the views, domains and functions that depend on them directly or indirectly. */
     static List<RelationDefinition> addDependentViews(SchemaCatalog catalog, List<? extends RelationDefinition> roots) {
         List<RelationDefinition> closure =
                 new ArrayList<>(roots.stream().distinct().toList());
         for (int index = 0; index < closure.size(); index++) {
-            long id = closure.get(index).id();
+            RelationDefinition source = closure.get(index);
             catalog.getRelations().stream()
-                    .filter(relation -> relation instanceof ViewDefinition view
-                            && view.dependencyIds().contains(id)
-                            && !closure.contains(view))
+                    .filter(relation -> dependsOn(relation, source) && !closure.contains(relation))
                     .sorted(Comparator.comparing(RelationDefinition::name))
                     .toList()
                     .forEach(closure::add);
@@ -180,5 +186,13 @@ final class DropBinder {
             }
         }
         return new Command.ChangeSchema("TRUNCATE TABLE", changes, List.of());
+    }
+
+    private static boolean dependsOn(RelationDefinition relation, RelationDefinition source) {
+        return source instanceof UserObject
+                ? !(relation instanceof TableDefinition)
+                        && ObjectReferences.listIds(relation).contains(source.id())
+                : relation instanceof ViewDefinition view
+                        && view.dependencyIds().contains(source.id());
     }
 }

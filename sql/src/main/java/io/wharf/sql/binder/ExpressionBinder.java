@@ -229,13 +229,20 @@ final class ExpressionBinder {
     private Expression bindParameter(ExpressionSyntax.ParameterReference parameter) {
         // Stored text has no parameters of its own, except that a catalog function's arguments are fields with such
         // names.
-        return context.isInStoredText()
+        return context.isInStoredText() || context.isInFunction()
                 ? context.repeatExpression(
                         scope.resolveColumn(new QualifiedName(List.of("$" + parameter.number()), parameter.offset())))
                 : context.getParameters().referenceParameter(parameter.number());
     }
 
     private Expression bindCast(ExpressionSyntax.TypeCast cast) {
+        if (cast.type().findScalarName() != null && cast.type().getEnumId() == 0) {
+            UserTypes types = new UserTypes(context);
+            ColumnDefinition target = types.defineValue("", cast.type());
+            return types.checkDomain(
+                    bindCast(new ExpressionSyntax.TypeCast(cast.operand(), target.type(), cast.offset())), target);
+        }
+
         // In the first release, a cast to bpchar dropped trailing spaces by definition. No later definition can show
         // that loss.
         if (!context.isInStoredText()) {

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Privilege;
@@ -7,6 +8,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.QualifiedName;
@@ -191,6 +193,7 @@ final class FromBinder {
                         : readVisibleRows(definition, context.createScan(definition, false), Privilege.SELECT);
             case SequenceDefinition sequence -> new SequenceBinder(context).bindScan(sequence);
             case ViewDefinition view -> relations.expandView(view);
+            case UserObject object -> throw new IllegalStateException(object.name() + " is not a relation");
         };
         return nameRelation(name, alias, relation, scan);
     }
@@ -221,7 +224,11 @@ final class FromBinder {
     private Source bindFunctionTable(TableSyntax.FunctionTable table, Namespace preceding) {
         ExpressionBinder binder =
                 new ExpressionBinder(context, outer.createChild(preceding), Clause.of("functions in FROM"));
-        String name = CallBinder.resolveName(table.call());
+        FunctionCalls functions = new FunctionCalls(binder);
+        FunctionCalls.Match match = functions.findMatch(table.call());
+        String name = match == null
+                ? CallBinder.resolveName(table.call())
+                : table.call().name().getLastPart();
         if (name.equals("pg_get_keywords") || name.equals("pg_available_extensions")) {
             return bindNamedTable(new TableSyntax.NamedTable(table.call().name(), table.alias()));
         }
@@ -235,7 +242,11 @@ final class FromBinder {
         }
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;
-        if (FunctionCatalog.isTableFunction(name)) {
+        if (match != null && match.returnsSet()) {
+            plan = functions.expandSet(match, table.withOrdinality());
+            names = new ArrayList<>(Lists.transform(
+                    match.function().results(), result -> result.name().isEmpty() ? name : result.name()));
+        } else if (match == null && FunctionCatalog.isTableFunction(name)) {
             List<Expression> arguments = binder.bindAll(
                     LegacySpellings.convertCall(context, table.call()).arguments());
             if (name.equals("unnest") && arguments.size() > 1) {

@@ -151,11 +151,15 @@ final class IndexBinder {
     @CanIgnoreReturnValue
     static Expression checkExpression(Expression expression) {
         Checks.rejectSubqueries(expression, "index expression");
-        if (Expressions.getVolatility(expression) != Volatility.IMMUTABLE
-                || Expressions.anyMatch(expression, IndexBinder::isSettingDependentCast)) {
+        if (!isImmutable(expression)) {
             throw createMutabilityError();
         }
         return expression;
+    }
+
+    static boolean isImmutable(Expression expression) {
+        return Expressions.getVolatility(expression) == Volatility.IMMUTABLE
+                && !Expressions.anyMatch(expression, IndexBinder::isSettingDependentCast);
     }
 
     private static WharfException createMutabilityError() {

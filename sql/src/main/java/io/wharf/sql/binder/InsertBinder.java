@@ -76,9 +76,7 @@ final class InsertBinder {
                 return target.bindValues(List.of(index), List.of(row.get(position)), insert.overridesIdentity(), binder)
                         .getFirst();
             }
-            if (!insert.overridesIdentity()) {
-                target.checkAssignable(index);
-            }
+            target.checkAssignable(index, insert.overridesIdentity());
             context.getListedColumns().add(table.columns().get(index));
             symbols.addAll(
                     context.createSymbols(List.of(table.columns().get(index).type())));
@@ -105,7 +103,13 @@ final class InsertBinder {
             return insertRows(rows, returning);
         } else if (!onConflict.assignments().isEmpty()
                 || arbiters.getLast().kind() == IndexDefinition.Kind.PRIMARY_KEY) {
-            return upsertRows(rows.toPlan(context), onConflict, arbiters.getFirst(), returning);
+            return upsertRows(
+                    new GeneratedColumns(context, table)
+                            .computeValues(rows, Expressions.TRUE)
+                            .toPlan(context),
+                    onConflict,
+                    arbiters.getFirst(),
+                    returning);
         }
         // The table writer searches the arbiters, which is a read of the table.
         context.getScannedTableIds().add(table.id());
@@ -153,10 +157,8 @@ final class InsertBinder {
     }
 
     private BoundQuery assignRows(WriteSyntax.Insert insert, BoundQuery query) {
-        if (!insert.overridesIdentity()) {
-            target.resolveInsertColumns(insert.columnNames(), query.outputs().size())
-                    .forEach(target::checkAssignable);
-        }
+        target.resolveInsertColumns(insert.columnNames(), query.outputs().size())
+                .forEach(index -> target.checkAssignable(index, insert.overridesIdentity()));
         return completeRows(insert.columnNames(), query);
     }
 
@@ -264,7 +266,7 @@ final class InsertBinder {
                         ComparisonOperator.GREATER, new Expression.IsNull(proposedRow.get(index)), Expressions.TRUE));
             }
         }
-        if (!table.checks().isEmpty()) {
+        if (Checks.hasTests(table)) {
             errorTests.add(failsCheck);
         }
         if (target.getPolicies().isRestricted() && onConflict.assignments().isEmpty()) {

@@ -47,7 +47,9 @@ final class Projection {
     /** Returns the symbol that holds {@code expression}. Equal expressions share one, unless they are volatile. */
     Symbol add(Expression expression) {
         Symbol existing = symbolsByExpression.get(expression);
-        return existing != null && Expressions.getVolatility(expression) != Volatility.VOLATILE
+        return existing != null
+                        && existing.type().isSameType(expression.type())
+                        && Expressions.getVolatility(expression) != Volatility.VOLATILE
                 ? existing
                 : addAssignment(expression);
     }
@@ -63,7 +65,8 @@ final class Projection {
 
     List<SortKey> addSortKeys(List<SortExpression> keys) {
         return keys.stream()
-                .map(key -> new SortKey(add(key.expression()), key.descending(), key.nullsFirst()))
+                .map(key -> new SortKey(
+                        add(new Enums(context).convertToRank(key.expression())), key.descending(), key.nullsFirst()))
                 .toList();
     }
 

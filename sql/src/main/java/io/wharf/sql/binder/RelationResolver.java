@@ -10,6 +10,7 @@ import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
@@ -124,6 +125,27 @@ final class RelationResolver {
         return expandedView == null ? RelationUses.STATEMENT_ID : expandedView.id();
     }
 
+    /** Runs {@code binder} outside any enclosing view. */
+    <T> T bindAsInvoker(Supplier<T> binder) {
+        ViewDefinition enclosingView = expandedView;
+        expandedView = null;
+        try {
+            return binder.get();
+        } finally {
+            expandedView = enclosingView;
+        }
+    }
+
+    /** Records that the current text names {@code object}. */
+    void recordObject(QualifiedName name, UserObject object) {
+        if (!context.isInStoredText()) {
+            literalSchemaNames.add(object.schemaName());
+            if (context.getZonedLiterals().isRecording()) {
+                context.getZonedLiterals().recordName(name, object);
+            }
+        }
+    }
+
     Set<String> getLiteralSchemaNames() {
         return Set.copyOf(literalSchemaNames);
     }
@@ -149,7 +171,9 @@ final class RelationResolver {
     void recordLiteral(QualifiedName name) {
         RelationDefinition relation = findRelation(name).orElse(null);
         if (!context.isInStoredText() && (relation == null || !SystemCatalog.isSystemSchema(relation.schemaName()))) {
-            dependencies.recordLiteral(name, relation);
+            if (!context.isInFunction()) {
+                dependencies.recordLiteral(name, relation);
+            }
             String schemaName = findSchemaName(name);
             if (schemaName != null && !SystemCatalog.isSystemSchema(schemaName)) {
                 literalSchemaNames.add(schemaName);
@@ -314,10 +338,10 @@ final class RelationResolver {
         context.getCollations().recordColumns(relation.columns(), columns.outputs());
         if (!SystemCatalog.isSystemSchema(relation.schemaName())) {
             recordColumns(relation, columns.outputs());
-            if (expandedView == null) {
-                dependencies.recordScan(name, relation, columns.outputs());
-            } else {
+            if (expandedView != null) {
                 viewSourceIds.put(expandedView.id(), relation.id());
+            } else if (!context.isInFunction()) {
+                dependencies.recordScan(name, relation, columns.outputs());
             }
         }
         return findDependency(name)

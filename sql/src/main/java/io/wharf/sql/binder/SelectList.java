@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,13 +173,17 @@ final class SelectList {
         IntFunction<Symbol> projectKey =
                 index -> keys.computeIfAbsent(index, _ -> projection.add(expressions.get(index)));
         List<SortKey> sortKeys = createSortKeys(projectKey);
-        List<Symbol> distinctSymbols = distinctKeys == null
-                ? List.of()
-                : distinctKeys.stream().map(projectKey::apply).toList();
+        List<Symbol> distinctSymbols = new ArrayList<>(
+                distinctKeys == null
+                        ? List.of()
+                        : distinctKeys.stream().map(projectKey::apply).toList());
         keys.forEach((index, symbol) -> expressions.set(index, new Expression.Column(symbol)));
         Plan rows = distinctKeys == null
                 ? projection.build()
-                : new Plan.DistinctOn(projection.build(), distinctSymbols, sortKeys);
+                : new Plan.DistinctOn(
+                        new Enums(context).projectRanks(projection.build(), sortKeys, distinctSymbols),
+                        distinctSymbols,
+                        sortKeys);
         distinctOn = null;
         Symbol rowNumber = addTieBreaker();
         return calls.buildPlan(
@@ -198,7 +203,7 @@ final class SelectList {
     private List<SortKey> createSortKeys(IntFunction<Symbol> getSymbol) {
         return orderBy.stream()
                 .map(key -> new SortKey(getSymbol.apply(key.index()), key.descending(), key.nullsFirst()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** Builds the query from the rows over which the expressions are evaluated. LIMIT may refer to {@code outer}. */
@@ -220,10 +225,12 @@ final class SelectList {
                     .toList();
             plan = new Plan.Aggregate(plan, keys, List.of(keys), List.of());
         } else if (distinctOn != null) {
-            plan = new Plan.DistinctOn(
-                    plan, distinctOn.stream().map(symbolAt::apply).toList(), sortKeys);
+            List<Symbol> keys = new ArrayList<>(Lists.transform(distinctOn, symbolAt::apply));
+            plan = new Plan.DistinctOn(new Enums(context).projectRanks(plan, sortKeys, keys), keys, sortKeys);
         }
-        plan = sortKeys.isEmpty() ? plan : new Plan.Sort(plan, sortKeys);
+        plan = sortKeys.isEmpty()
+                ? plan
+                : new Plan.Sort(new Enums(context).projectRanks(plan, sortKeys, new ArrayList<>(0)), sortKeys);
         if (limited) {
             plan = new Plan.Limit(
                     plan, bindRowCount(syntax.limit(), "LIMIT", outer), bindRowCount(syntax.skip(), "OFFSET", outer));

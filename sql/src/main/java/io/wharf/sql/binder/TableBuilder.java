@@ -70,7 +70,7 @@ final class TableBuilder {
             throw WharfException.createUnsupported("a table without columns");
         }
         List<Integer> columnIds = columns.stream().map(ColumnDefinition::id).toList();
-        return new TableDefinition(
+        TableDefinition table = new TableDefinition(
                 original.id(),
                 original.schemaName(),
                 original.name(),
@@ -83,6 +83,8 @@ final class TableBuilder {
                 List.copyOf(indexes),
                 Map.copyOf(comments),
                 List.copyOf(foreignKeys));
+        new GeneratedColumns(context, table).checkKeys();
+        return table;
     }
 
     /** Returns the mutable list of the foreign keys. */
@@ -159,8 +161,16 @@ final class TableBuilder {
         checkColumnType(element.type());
 
         addColumn(element.name().name(), element.type(), element.notNull(), null, element.hasAsciiCollation());
-        replaceColumn(element.name().name(), column -> column.withNotNullName(element.notNullName()));
-        setDefault(element.name().name(), element.defaultClause());
+        replaceColumn(
+                element.name().name(),
+                column -> new UserTypes(context)
+                        .resolveType(column, element.type())
+                        .withNotNullName(element.notNullName())
+                        .withGeneration(element.generation()));
+        // The caller sets a generation expression, which may name later columns.
+        if (element.generation() == null) {
+            setDefault(element.name().name(), element.defaultClause());
+        }
         if (element.identity() != null) {
             addIdentity(element.name().name(), element.identity());
         }
@@ -277,7 +287,7 @@ final class TableBuilder {
         }
     }
 
-    private void replaceColumn(String name, UnaryOperator<ColumnDefinition> change) {
+    void replaceColumn(String name, UnaryOperator<ColumnDefinition> change) {
         ColumnDefinition column = getColumn(name);
         columns.set(columns.indexOf(column), change.apply(column));
     }
@@ -290,6 +300,9 @@ final class TableBuilder {
         });
         UnaryOperator<String> rename = sql -> ColumnRenaming.renameColumn(sql, name, newName);
         indexes.replaceAll(index -> index.mapColumns(UnaryOperator.identity(), rename));
+        columns.replaceAll(column -> column.generation() == null
+                ? column
+                : column.withDefaultSql(rename.apply(Objects.requireNonNull(column.defaultSql()))));
         TableDefinition renamed = build();
         checks.replaceAll(check -> Checks.replaceText(context, previous, check, renamed, rename.apply(check.sql())));
     }
@@ -312,7 +325,23 @@ final class TableBuilder {
         replaceColumn(name, column -> column.withNotNull(notNull));
     }
 
+    /** Makes the generated column {@code name} an ordinary one if {@code clause} is null. */
+    void setExpression(String name, SchemaSyntax.@Nullable SourceExpression clause) {
+        if (getColumn(name).generation() == null) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeColumn(name) + " is not a generated column");
+        }
+        replaceColumn(
+                name,
+                column -> clause == null
+                        ? column.withGeneration(null).withDefaultSql(null)
+                        : column.withDefaultSql(new GeneratedColumns(context, build()).resolveSql(column, clause)));
+    }
+
     void setDefault(String name, SchemaSyntax.@Nullable SourceExpression clause) {
+        if (getColumn(name).generation() != null) {
+            throw new WharfException(SqlState.SYNTAX_ERROR, describeColumn(name) + " is a generated column");
+        }
         rejectIdentity(name);
         int columnId = getColumn(name).id();
         identities.removeIf(identity -> identity.columnId() == columnId);
@@ -503,6 +532,13 @@ final class TableBuilder {
     }
 
     void addIndex(IndexDefinition index) {
+        if (index.isUnique()
+                && index.hasExpressions()
+                && BoundIndex.tryBindIndex(build(), index, context.createSymbols(build().getColumnTypes()))
+                        .isEmpty()) {
+            throw WharfException.createUnsupported(
+                    "a SQL function, a cast to a user-defined type or the order of an enum in a unique index");
+        }
         indexes.add(index.withName(checkIndexName(index.name())));
     }
 

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -51,7 +52,14 @@ final class TypeChanges {
             throw new WharfException(
                     SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of column \"" + column.name() + "\" twice");
         }
-        SqlType type = action.type();
+        if (!new GeneratedColumns(context, builder.build())
+                .listDependents(column)
+                .isEmpty()) {
+            throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a generated column");
+        }
+        ColumnDefinition declared = new UserTypes(context).resolveType(column, action.type());
+        SqlType type = declared.type();
         Expression oldValue = oldRow.get(table.columns().indexOf(original));
         Expression value = action.using() == null ? oldValue : bindUsing(action.using());
         Expression converted = findConversion(value, type);
@@ -64,7 +72,10 @@ final class TypeChanges {
         }
         newValues.put(column.id(), converted);
         boolean widens = isWideningOf(converted, oldValue);
-        requiresRewrite |= !widens || mayViolateChecks(column, type);
+        requiresRewrite |= !widens
+                || mayViolateChecks(column, type)
+                || UserTypes.hasUserType(declared)
+                || column.generation() != null;
         builder.changeType(new ColumnDefinition(
                 column.id(),
                 column.name(),
@@ -73,7 +84,9 @@ final class TypeChanges {
                 convertDefault(column, type),
                 widens ? widenMissingValue(column, type) : null,
                 action.hasAsciiCollation(),
-                column.notNullName()));
+                column.notNullName(),
+                declared.domainId(),
+                column.generation()));
     }
 
     /** Makes the statement write all rows again, which tests them against a new CHECK constraint. */
@@ -136,12 +149,12 @@ final class TypeChanges {
     /** USING does not apply to the default. A quoted literal keeps the type as which it has been parsed. */
     private @Nullable String convertDefault(ColumnDefinition column, SqlType type) {
         String sql = column.defaultSql();
-        if (sql == null || column.type().getOid() == type.getOid()) {
+        if (sql == null || column.generation() != null || column.type().isSameType(type)) {
             return sql;
         }
         String typedSql = Parser.parseExpression(sql) instanceof ExpressionSyntax.UntypedLiteral literal
                         && literal.value() != null
-                ? sql + "::" + getLiteralType(column.type())
+                ? sql + "::" + ObjectReferences.formatType(getLiteralType(column.type()))
                 : sql;
         Expression value = context.bindStoredText(
                 () -> new ExpressionBinder(context, Scope.EMPTY, Clause.of("DEFAULT expressions"))

@@ -210,7 +210,10 @@ final class Windows {
                 projection.addIfPresent(call.filter()),
                 call.partitionBy().stream().map(projectKey).toList(),
                 call.orderBy().stream()
-                        .map(key -> new SortKey(projectKey.apply(key.expression()), key.descending(), key.nullsFirst()))
+                        .map(key -> new SortKey(
+                                projectKey.apply(new Enums(context).convertToRank(key.expression())),
+                                key.descending(),
+                                key.nullsFirst()))
                         .toList(),
                 call.frame())));
         return new Plan.Window(projection.build(), windowCalls);

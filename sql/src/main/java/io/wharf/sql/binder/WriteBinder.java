@@ -108,6 +108,7 @@ final class WriteBinder {
     static Write createWrite(
             BindContext context, WriteTarget target, Operation operation, UnaryOperator<Plan> addCommonTables) {
         TableDefinition table = target.getTable();
+        context.rejectVolatileReads(table);
         Plan changes = operation.query().toPlan(context);
         List<String> names = operation.query().names();
         List<Symbol> symbols = changes.outputs()

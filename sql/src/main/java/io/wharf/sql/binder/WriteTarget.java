@@ -178,12 +178,18 @@ final class WriteTarget {
         return Arrays.asList(row);
     }
 
-    /** Throws 428C9 if a statement without OVERRIDING SYSTEM VALUE may not supply a value for the column. */
-    void checkAssignable(int columnIndex) {
+    /** Throws 428C9 if a statement may not supply a value for the column. */
+    void checkAssignable(int columnIndex, boolean overridesIdentity) {
         ColumnDefinition column = table.columns().get(columnIndex);
-        if (table.findIdentity(column)
-                .filter(identity -> identity.kind() == Identity.Kind.ALWAYS)
-                .isPresent()) {
+        if (column.generation() != null) {
+            throw new WharfException(
+                    SqlState.GENERATED_ALWAYS,
+                    "column \"" + column.name() + "\" is a generated column, and accepts only DEFAULT");
+        }
+        if (!overridesIdentity
+                && table.findIdentity(column)
+                        .filter(identity -> identity.kind() == Identity.Kind.ALWAYS)
+                        .isPresent()) {
             throw new WharfException(
                             SqlState.GENERATED_ALWAYS,
                             "column \"" + column.name() + "\" is GENERATED ALWAYS, and accepts only DEFAULT")
@@ -200,10 +206,12 @@ final class WriteTarget {
     /** Binds {@code values}, which are stored in the columns {@code indexes}. */
     List<Expression> bindValues(
             List<Integer> indexes, List<ExpressionSyntax> values, boolean overridesIdentity, ExpressionBinder binder) {
-        if (!overridesIdentity && !table.identities().isEmpty()) {
-            IntStream.range(0, indexes.size())
-                    .filter(position -> !(values.get(position) instanceof ExpressionSyntax.Default))
-                    .forEach(position -> checkAssignable(indexes.get(position)));
+        for (int position = 0; position < indexes.size(); position++) {
+            if (!(values.get(position) instanceof ExpressionSyntax.Default)) {
+                checkAssignable(
+                        indexes.get(position),
+                        overridesIdentity || table.identities().isEmpty());
+            }
         }
         return IntStream.range(0, indexes.size())
                 .mapToObj(position -> bindValue(values.get(position), indexes.get(position), binder))
@@ -225,7 +233,7 @@ final class WriteTarget {
             assigned.set(index);
             context.getColumnUses().recordAssignments(table, Privilege.UPDATE, List.of(index));
             if (!(assignment.value() instanceof ExpressionSyntax.Default)) {
-                checkAssignable(index);
+                checkAssignable(index, false);
             }
             row.set(index, bindValue(assignment.value(), index, binder));
         }
@@ -244,8 +252,8 @@ final class WriteTarget {
         if (identity.isPresent()) {
             return Identities.createNextValue(column, identity.get());
         }
-        String sql = column.defaultSql();
-        if (sql == null) {
+        String sql = new UserTypes(context).findDefaultSql(column);
+        if (sql == null || column.generation() != null) {
             return Coercions.createNull(column.type());
         }
         boolean isRecorded = parsedDefaults.containsKey(columnIndex);
@@ -282,7 +290,7 @@ final class WriteTarget {
             Scope outer,
             UnaryOperator<Namespace> addSources,
             @Nullable Expression mergeAction) {
-        RowChange change = addChecks(uncheckedChange);
+        RowChange change = addChecks(addGeneratedValues(uncheckedChange));
         List<Expression> outputs = new ArrayList<>(List.of(change.deletedAddress(), change.insertsRow()));
         if (returning.isEmpty()) {
             outputs.addAll(selectStoredValues(change.newRow()));
@@ -313,9 +321,16 @@ final class WriteTarget {
                 projection.build(), fields.stream().map(Field::name).toList(), outputs);
     }
 
+    private RowChange addGeneratedValues(RowChange change) {
+        BoundQuery rows = new GeneratedColumns(context, table)
+                .computeValues(new BoundQuery(change.input(), List.of(), change.newRow()), change.insertsRow());
+        return new RowChange(
+                rows.input(), change.deletedAddress(), change.insertsRow(), change.oldRow(), rows.outputs());
+    }
+
     /** Makes the flag of each inserted row depend on the table's row security and CHECK constraints. */
     private RowChange addChecks(RowChange change) {
-        if ((table.checks().isEmpty() && !policies.isRestricted())
+        if ((!Checks.hasTests(table) && !policies.isRestricted())
                 || change.insertsRow().equals(Expressions.FALSE)) {
             return change;
         }

@@ -1,8 +1,11 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.UserObject;
 import io.wharf.data.format.TextFormat;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.parser.LiteralReplacement;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -16,6 +19,7 @@ import java.util.Objects;
 final class ZonedLiterals {
     private final ZoneId timeZone;
     private final Map<Integer, String> textsByOffset = new HashMap<>();
+    private final Map<Integer, String> namesByOffset = new HashMap<>();
     private boolean isRecording;
     private boolean hasZoneDependentCast;
 
@@ -26,6 +30,7 @@ final class ZonedLiterals {
     /** Call this before the definition is bound. */
     void startRecording() {
         textsByOffset.clear();
+        namesByOffset.clear();
         isRecording = true;
         hasZoneDependentCast = false;
     }
@@ -35,10 +40,20 @@ final class ZonedLiterals {
         return isRecording;
     }
 
+    /** Suspends or resumes the recording. */
+    void setRecording(boolean recording) {
+        isRecording = recording;
+    }
+
     void recordLiteral(int offset, Object value, SqlType type) {
         if (isRecording && hasTimeZone(type)) {
             textsByOffset.put(offset, TextFormat.formatValue(value, type, timeZone));
         }
+    }
+
+    /** Records that {@code name} stands for {@code object}, which the stored text names by its id. */
+    void recordName(QualifiedName name, UserObject object) {
+        namesByOffset.put(name.offset(), ObjectReferences.formatReference(object.id(), name.getLastPart()));
     }
 
     void recordFoldedCast(SqlType source, SqlType target) {
@@ -57,8 +72,11 @@ final class ZonedLiterals {
     /** Returns the text to store for the definition {@code sql}, which starts at {@code sqlOffset} of the parsed source. */
     String finishRecording(String sql, int sqlOffset) {
         isRecording = false;
-        return textsByOffset.isEmpty()
+        return textsByOffset.isEmpty() && namesByOffset.isEmpty()
                 ? sql
-                : LiteralReplacement.replaceLiterals(sql, offset -> textsByOffset.get(sqlOffset + offset));
+                : LiteralReplacement.replaceLiterals(
+                        sql,
+                        offset -> textsByOffset.get(sqlOffset + offset),
+                        offset -> namesByOffset.get(sqlOffset + offset));
     }
 }

@@ -34,6 +34,10 @@ public final class FunctionCatalog {
     public static final ScalarFunction POLICY_VIOLATION =
             defineViolation("policy violation", SqlState.INSUFFICIENT_PRIVILEGE, Volatility.STABLE);
 
+    /** As {@link #CHECK_VIOLATION}, for error 23502. */
+    public static final ScalarFunction NULL_VIOLATION =
+            defineViolation("null violation", SqlState.NOT_NULL_VIOLATION, Volatility.IMMUTABLE);
+
     private static final Registry SCALARS = new Registry();
     private static final Registry AGGREGATES = new Registry();
     private static final Registry WINDOW_FUNCTIONS = new Registry();
@@ -43,6 +47,7 @@ public final class FunctionCatalog {
     static {
         ArithmeticOperators.defineAll(SCALARS);
         TypeNameFunctions.defineAll(SCALARS);
+        EnumFunctions.defineAll(SCALARS);
         PrivilegeFunctions.defineAll(SCALARS);
         RowFunctions.defineAll(SCALARS);
         JsonPathFunctions.defineAll(SCALARS, SET_COLUMNS);

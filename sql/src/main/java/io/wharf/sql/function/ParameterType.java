@@ -57,7 +57,7 @@ record ParameterType(Category category, @Nullable SqlType concreteType) {
     }
 
     boolean matchesExactly(SqlType type) {
-        return concreteType != null && concreteType.getOid() == type.getOid();
+        return concreteType != null && concreteType.isSameType(type);
     }
 
     long getOid() {

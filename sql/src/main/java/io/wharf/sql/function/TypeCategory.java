@@ -17,6 +17,9 @@ enum TypeCategory {
     UNKNOWN;
 
     static TypeCategory of(SqlType type) {
+        if (type.name() != null) {
+            return USER_DEFINED;
+        }
         return switch (type.kind()) {
             case ARRAY -> ARRAY;
             case BOOLEAN -> BOOLEAN;

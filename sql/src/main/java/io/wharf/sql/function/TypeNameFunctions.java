@@ -6,6 +6,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CatalogType;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.UserObject;
 import io.wharf.data.format.TextFormat;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
@@ -50,16 +51,21 @@ public final class TypeNameFunctions {
     static void defineAll(Registry registry) {
         registry.define("format_type(oid, int4) -> text")
                 .withNullArguments()
+                .withVolatility(Volatility.STABLE)
                 .withJava(call ->
-                        call.findValue(0) instanceof Long oid ? formatType(oid, (Long) call.findValue(1)) : null);
+                        call.findValue(0) instanceof Long oid ? formatType(call, oid, (Long) call.findValue(1)) : null);
         registry.define("wharf_format_types(oid[]) -> text")
                 .withJava(call -> ((List<?>) call.getValue(0))
                         .stream()
                                 .map(oid -> oid instanceof Long number ? formatType(number, null) : "-")
                                 .collect(Collectors.joining(", ")));
-        registry.define("to_regtype(text) -> oid").withJava(call -> findTypeOid(call.getText(0)));
+        registry.define("to_regtype(text) -> oid")
+                .withVolatility(Volatility.STABLE)
+                .withJava(TypeNameFunctions::findTypeOid);
         registry.define("regtypeout(oid) -> text")
-                .withJava(call -> formatType(call.getLong(0), null).replace("???", Long.toString(call.getLong(0))));
+                .withVolatility(Volatility.STABLE)
+                .withJava(
+                        call -> formatType(call, call.getLong(0), null).replace("???", Long.toString(call.getLong(0))));
         registry.define("regprocout(oid) -> text").withJava(call -> Procedures.formatName(call.getLong(0)));
         registry.define("wharf_get_function(text) -> oid").withJava(call -> Procedures.parseName(call.getText(0)));
         registry.define("to_regproc(text) -> oid").withJava(call -> {
@@ -105,7 +111,13 @@ public final class TypeNameFunctions {
         }
     }
 
-    private static String formatType(long oid, @Nullable Long modifiers) {
+    private static String formatType(Arguments call, long oid, @Nullable Long modifiers) {
+        return oid < UserObject.FIRST_OID
+                ? formatType(oid, modifiers)
+                : call.getSession().findTypeName(oid).orElse("???");
+    }
+
+    public static String formatType(long oid, @Nullable Long modifiers) {
         return SqlType.findByOid((int) oid)
                 .map(type -> {
                     TypeKind kind =
@@ -131,14 +143,17 @@ public final class TypeNameFunctions {
         return type.toString();
     }
 
-    private static @Nullable Long findTypeOid(String typeName) {
+    private static @Nullable Long findTypeOid(Arguments call) {
+        String typeName = call.getText(0);
         try {
             return parseTypeOid(typeName);
         } catch (WharfException error) {
             if (error.getSqlState() == SqlState.SYNTAX_ERROR) {
                 throw error;
             }
-            return null;
+            return error.getSqlState() == SqlState.UNDEFINED_OBJECT
+                    ? call.getSession().findTypeOid(typeName).orElse(null)
+                    : null;
         }
     }
 

@@ -57,14 +57,16 @@ public final class TypeResolution {
     }
 
     static boolean isImplicitlyCastable(SqlType source, SqlType target) {
-        return source.getOid() == target.getOid()
+        return source.isSameType(target)
                 || Casts.findCastContext(source, target).orElse(CastContext.EXPLICIT) == CastContext.IMPLICIT;
     }
 
     private static SqlType removeModifiers(SqlType type) {
-        return type.elementType() == null
-                ? SqlType.of(type.kind())
-                : SqlType.createArray(removeModifiers(type.elementType()));
+        return type.name() != null
+                ? type
+                : type.elementType() == null
+                        ? SqlType.of(type.kind())
+                        : SqlType.createArray(removeModifiers(type.elementType()));
     }
 
     private static SqlType mergeModifiers(SqlType first, SqlType second) {

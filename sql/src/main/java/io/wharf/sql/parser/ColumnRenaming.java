@@ -10,7 +10,7 @@ public final class ColumnRenaming {
         StringBuilder renamed = new StringBuilder();
         int copiedOffset = 0;
         while (tokens.peek().kind() != TokenKind.END) {
-            boolean skipsName = tokens.acceptAny("::", "as") || tokens.accept("extract", "(");
+            boolean skipsName = tokens.acceptAny("::", "as", ".") || tokens.accept("extract", "(");
             Token token = tokens.next();
             if (!skipsName
                     && token.isIdentifier()

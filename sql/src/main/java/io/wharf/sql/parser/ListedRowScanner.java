@@ -296,6 +296,7 @@ final class ListedRowScanner {
         String text = source.substring(nameOffset, index);
         if (castNumber <= ListedRows.MAX_CAST_NUMBER
                 && tryParseValue("NULL::" + text) instanceof ExpressionSyntax.TypeCast cast
+                && cast.type().findScalarName() == null
                 && cast.operand() instanceof ExpressionSyntax.UntypedLiteral) {
             castTexts.add(text);
             castTypes.add(cast.type());

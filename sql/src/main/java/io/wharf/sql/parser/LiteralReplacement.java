@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
 import java.util.Map;
 import java.util.function.Function;
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 public final class LiteralReplacement {
     private LiteralReplacement() {}
 
-    /** {@code findValue} returns the new value of the literal at an offset of {@code sql}, or null to keep it. */
-    public static String replaceLiterals(String sql, IntFunction<@Nullable String> findValue) {
+    /** {@code findValue} returns the new value of the literal at an offset of {@code sql}, and {@code findName} the text for the dotted name there. Null keeps it. */
+    public static String replaceLiterals(
+            String sql, IntFunction<@Nullable String> findValue, IntFunction<@Nullable String> findName) {
         return replaceTokens(sql, token -> {
+            if (token.kind() != TokenKind.STRING) {
+                return findName.apply(token.offset());
+            }
             String value = findValue.apply(token.offset());
             return value == null ? null : "'" + value.replace("'", "''") + "'";
         });
@@ -23,12 +28,12 @@ public final class LiteralReplacement {
         return replaceTokens(sql, token -> {
             SqlType type = typesByOffset.get(token.offset());
             // Without a length, "character" means char(1).
-            return type == null
+            return type == null || token.kind() != TokenKind.STRING
                     ? null
                     : "(%s::%s)"
                             .formatted(
                                     sql.substring(token.offset(), token.endOffset()),
-                                    type.toString().replaceFirst("^character(?! )", "bpchar"));
+                                    ObjectReferences.formatType(type).replaceFirst("^character(?! )", "bpchar"));
         });
     }
 
@@ -38,10 +43,11 @@ public final class LiteralReplacement {
         int copiedOffset = 0;
         while (tokens.peek().kind() != TokenKind.END) {
             Token token = tokens.next();
-            String text = token.kind() == TokenKind.STRING ? findText.apply(token) : null;
+            String text = findText.apply(token);
             if (text != null) {
                 result.append(sql, copiedOffset, token.offset()).append(text);
-                copiedOffset = token.endOffset();
+                tokens.parseNameSuffix(token.text(), token.offset());
+                copiedOffset = tokens.getEndOffset();
             }
         }
         return result.append(sql, copiedOffset, sql.length()).toString();

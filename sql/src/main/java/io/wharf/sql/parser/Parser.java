@@ -1,7 +1,10 @@
 package io.wharf.sql.parser;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.ObjectSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -101,7 +104,16 @@ public final class Parser {
         return false;
     }
 
+    /** Throws 42704 unless the type is built in. */
     public static SqlType parseType(String sql) {
+        SqlType type = parseTypeName(sql);
+        if (type.findScalarName() != null) {
+            throw new WharfException(SqlState.UNDEFINED_OBJECT, "type \"" + sql + "\" does not exist");
+        }
+        return type;
+    }
+
+    public static SqlType parseTypeName(String sql) {
         return parseWhole(sql, parser -> new TypeParser(parser.tokens).parseType());
     }
 
@@ -145,6 +157,10 @@ public final class Parser {
         Command subscription = new SubscriptionParser(tokens).parseCommand();
         if (subscription != null) {
             return new UtilityStatement(subscription);
+        }
+        ObjectSyntax objectSyntax = new ObjectParser(tokens, queries).parseStatement();
+        if (objectSyntax != null) {
+            return new SchemaSyntax.ObjectStatement(objectSyntax);
         }
         Command accessCommand = new AccessParser(tokens).parseAccessCommand();
         Command utility = accessCommand != null ? accessCommand : new SessionParser(tokens).parseUtility();
@@ -211,7 +227,11 @@ public final class Parser {
         int offset = tokens.getOffset();
         queries.applyLockingClause(new WriteParser(tokens, queries).parseWriteOrQuery());
         return new UtilityStatement(new Command.Prepare(
-                name, parameterTypes.stream().map(SqlType::removeModifiers).toList(), tokens.getTextSince(offset)));
+                name,
+                parameterTypes.stream()
+                        .map(type -> type.findScalarName() == null ? type.removeModifiers() : SqlType.UNKNOWN)
+                        .toList(),
+                tokens.getTextSince(offset)));
     }
 
     private StatementSyntax parseDeclare() {

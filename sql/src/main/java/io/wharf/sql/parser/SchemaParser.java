@@ -263,7 +263,7 @@ final class SchemaParser {
         return new SchemaSyntax.Truncate(names, restartsIdentities, elements.parseCascade());
     }
 
-    private String parseCommentText() {
+    String parseCommentText() {
         tokens.expect("is");
         return tokens.accept("null") ? "" : tokens.expectKind(TokenKind.STRING).text();
     }

@@ -2,6 +2,7 @@ package io.wharf.sql.parser;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -22,7 +23,7 @@ final class TableElementParser {
             Set.of("constraint", "primary", "unique", "check", "foreign", "not");
 
     private static final Set<String> LIKE_PROPERTIES =
-            Set.of("defaults", "indexes", "constraints", "identity", "comments");
+            Set.of("defaults", "indexes", "constraints", "identity", "comments", "generated");
 
     private final TokenStream tokens;
     private final ExpressionParser expressions;
@@ -36,7 +37,7 @@ final class TableElementParser {
         if (tokens.accept("like")) {
             return parseLike();
         }
-        return isAtTableConstraint() ? parseTableConstraint() : parseColumn();
+        return isAtTableConstraint() ? parseTableConstraint() : parseColumn(tokens.parseIdentifier());
     }
 
     private boolean isAtTableConstraint() {
@@ -64,7 +65,8 @@ final class TableElementParser {
                 included.contains("indexes"),
                 included.contains("constraints"),
                 included.contains("identity"),
-                included.contains("comments"));
+                included.contains("comments"),
+                included.contains("generated"));
     }
 
     /** Returns the constraint's name, or null if it has none. */
@@ -141,8 +143,9 @@ final class TableElementParser {
         });
     }
 
-    private SchemaSyntax.ColumnElement parseColumn() {
-        Identifier name = tokens.parseIdentifier();
+    /** Parses what follows the {@code name} of a column. */
+    SchemaSyntax.ColumnElement parseColumn(Identifier name) {
+        ColumnDefinition.Generation generation = null;
         SqlType serialType = new IdentityParser(tokens).parseSerialType();
         SqlType type = serialType != null ? serialType : new TypeParser(tokens).parseType();
         SchemaSyntax.IdentityClause identity =
@@ -164,6 +167,13 @@ final class TableElementParser {
                 checks.add(parseCheck(constraintName));
             } else if (tokens.isAt("references")) {
                 foreignKeys.add(new ForeignKeyParser(tokens).parseReferences(constraintName, List.of(name), false));
+            } else if (defaultClause == null
+                    && tokens.peek(3).matches("(")
+                    && tokens.accept("generated", "always", "as")) {
+                defaultClause = parseGenerationExpression();
+                generation = !tokens.accept("virtual") && tokens.accept("stored")
+                        ? ColumnDefinition.Generation.STORED
+                        : ColumnDefinition.Generation.VIRTUAL;
             } else if (identity == null && tokens.accept("generated")) {
                 identity = new IdentityParser(tokens).parseIdentityClause();
             } else if (tokens.accept("not", "null")) {
@@ -215,7 +225,8 @@ final class TableElementParser {
                 defaultClause,
                 identity,
                 checks,
-                foreignKeys);
+                foreignKeys,
+                generation);
     }
 
     /** Returns whether only ASCII characters are letters in the collation. */
@@ -223,6 +234,10 @@ final class TableElementParser {
         String name = tokens.parseQualifiedName().getLastPart();
         Collations.checkCollation(name, type);
         return Collations.isAscii(name);
+    }
+
+    private SchemaSyntax.SourceExpression parseGenerationExpression() {
+        return tokens.parseParenthesized(() -> parseDefault(expressions::parseExpression));
     }
 
     private SchemaSyntax.SourceExpression parseDefault(Supplier<ExpressionSyntax> parser) {
@@ -249,13 +264,13 @@ final class TableElementParser {
         return tokens.parseList(this::parseAlteration);
     }
 
-    private SchemaSyntax.Alteration parseAlteration() {
+    SchemaSyntax.Alteration parseAlteration() {
         if (tokens.accept("add")) {
             if (!tokens.accept("column") && isAtTableConstraint()) {
                 return (SchemaSyntax.Alteration) parseTableConstraint();
             }
             boolean ifNotExists = tokens.accept("if", "not", "exists");
-            return new SchemaSyntax.AddColumn(parseColumn(), ifNotExists);
+            return new SchemaSyntax.AddColumn(parseColumn(tokens.parseIdentifier()), ifNotExists);
         }
         if (tokens.accept("drop")) {
             boolean isConstraint = !tokens.accept("column") && tokens.accept("constraint");
@@ -275,8 +290,15 @@ final class TableElementParser {
             throw createUnsupportedAction("ALTER TABLE");
         }
         tokens.accept("column");
-        String columnName = tokens.parseName();
-        if (tokens.accept("restart")) {
+        return parseColumnAlteration(tokens.parseName());
+    }
+
+    SchemaSyntax.Alteration parseColumnAlteration(String columnName) {
+        if (tokens.accept("set", "expression", "as")) {
+            return new SchemaSyntax.SetExpression(columnName, parseGenerationExpression());
+        } else if (tokens.accept("drop", "expression")) {
+            return new SchemaSyntax.SetExpression(columnName, null);
+        } else if (tokens.accept("restart")) {
             return new SchemaSyntax.RestartIdentity(columnName, new IdentityParser(tokens).parseRestartValue());
         } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
             SqlType type = new TypeParser(tokens).parseType();

@@ -3,14 +3,16 @@ package io.wharf.sql.parser;
 import io.wharf.common.SqlState;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.TypeName;
 import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.QualifiedName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Parses type names. All types are built in, so the parser resolves them. */
+/** Parses type names. It resolves the built-in types, and the binder those with a {@link TypeName}. */
 final class TypeParser {
     private static final int MAX_STRING_LENGTH = 10_485_760;
     private static final int MAX_SECOND_DIGITS = 6;
@@ -86,7 +88,7 @@ final class TypeParser {
         if (!first.isIdentifier()) {
             return false;
         }
-        int distance = tokens.isAt("pg_catalog", ".") ? 3 : 1;
+        int distance = tokens.peek(1).matches(".") ? 3 : 1;
         if (tokens.isAt("double", "precision") || tokens.peek(1).matches("varying")) {
             distance++;
         }
@@ -144,7 +146,8 @@ final class TypeParser {
             return applyModifiers(kind, modifiers.isEmpty() && kind == TypeKind.CHAR ? List.of(1L) : modifiers, offset);
         }
         boolean isKeyword = tokens.peek().kind() == TokenKind.WORD;
-        String name = tokens.parseQualifiedName().toString();
+        QualifiedName qualifiedName = tokens.parseQualifiedName();
+        String name = qualifiedName.toString();
         name = isKeyword ? CATALOG_NAMES_BY_KEYWORD.getOrDefault(name, name) : name;
         List<Long> modifiers = parseModifiers();
         if (name.equals("time") || name.equals("timestamp")) {
@@ -154,6 +157,9 @@ final class TypeParser {
         boolean isArrayName = name.startsWith("_");
         TypeKind kind = KINDS_BY_CATALOG_NAME.get(isArrayName ? name.substring(1) : name);
         if (kind == null) {
+            if (!UNSUPPORTED_TYPES.contains(name) && modifiers.isEmpty() && qualifiedName.offset() == offset) {
+                return SqlType.createNamed(new TypeName(0, qualifiedName.parts(), offset));
+            }
             throw UNSUPPORTED_TYPES.contains(name)
                     ? tokens.createError(SqlState.FEATURE_NOT_SUPPORTED, "type " + name + " is not supported", offset)
                     : tokens.createError(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist", offset);

@@ -4,11 +4,13 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.binder.ViewTexts;
 import io.wharf.sql.parser.SequenceReferences;
@@ -41,7 +43,11 @@ final class DependencyRows {
 
     void addRelation(RelationDefinition relation) {
         addRow(getRelationAddress(relation), getSchemaAddress(relation), NORMAL);
+        ObjectReferences.listIds(relation)
+                .forEach(id -> catalog.findRelation(id)
+                        .ifPresent(object -> addRow(getRelationAddress(relation), getRelationAddress(object), NORMAL)));
         switch (relation) {
+            case UserObject _ -> {}
             case ViewDefinition view -> addView(view);
             case SequenceDefinition sequence -> {
                 if (sequence.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId)) {
@@ -157,7 +163,7 @@ final class DependencyRows {
     }
 
     private ObjectAddress getRelationAddress(RelationDefinition relation) {
-        return new ObjectAddress("pg_class", oids.getRelationOid(relation), 0);
+        return new ObjectAddress(ObjectIdentifiers.getCatalogTableName(relation), oids.getRelationOid(relation), 0);
     }
 
     private ObjectAddress getColumnAddress(RelationDefinition relation, int columnId) {

@@ -44,8 +44,11 @@ final class DescriptionRows {
                 Iterables.filter(catalog.getRelations(), each -> schemaFilter.test(each.schemaName()))) {
             long oid = oids.getRelationOid(relation);
             relation.comments()
-                    .forEach((columnId, text) ->
-                            addRow("pg_class", oid, ObjectIdentifiers.getColumnNumber(relation, columnId), text));
+                    .forEach((columnId, text) -> addRow(
+                            ObjectIdentifiers.getCatalogTableName(relation),
+                            oid,
+                            ObjectIdentifiers.getColumnNumber(relation, columnId),
+                            text));
             for (CommentKey key : CommentKey.listKeys(relation)) {
                 String text = catalog.getComments().getOrDefault(key, "");
                 if (key.kind() == CommentKey.Kind.INDEX) {

@@ -3,12 +3,15 @@ package io.wharf.sql.system;
 import com.google.common.collect.Iterables;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
+import io.wharf.data.TypeDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -60,6 +63,7 @@ public final class ObjectIdentifiers {
 
     public ObjectIdentifiers(SchemaCatalog catalog) {
         relations = Stream.concat(SystemCatalog.getRelations().stream(), catalog.getRelations().stream())
+                .filter(relation -> !(relation instanceof UserObject))
                 .sorted(Comparator.comparingLong(RelationDefinition::id))
                 .toList();
         relations.forEach(this::getRelationOid);
@@ -93,7 +97,17 @@ public final class ObjectIdentifiers {
         return relations;
     }
 
+    /** Returns the name of the system table that lists {@code relation}. */
+    static String getCatalogTableName(RelationDefinition relation) {
+        return relation instanceof TypeDefinition
+                ? "pg_type"
+                : relation instanceof FunctionDefinition ? "pg_proc" : "pg_class";
+    }
+
     public long getRelationOid(RelationDefinition relation) {
+        if (relation instanceof UserObject) {
+            return UserObject.computeOid(relation.id());
+        }
         Long fixedOid = relation.schemaName().equals(SystemCatalog.CATALOG_SCHEMA)
                 ? FIXED_TABLE_OIDS.get(relation.name())
                 : null;

@@ -1,5 +1,6 @@
 package io.wharf.sql.system;
 
+import com.google.common.collect.Iterables;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.CheckConstraint;
@@ -12,6 +13,7 @@ import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
@@ -67,6 +69,8 @@ final class SchemaRows {
                     addRelation(relation);
                     addSecurityColumns(relation, listRows("pg_class").get(classCount), attributeCount);
                 });
+        UserObjectRows objects = new UserObjectRows(new UserObjectNames(catalog, searchPath), cluster, this::addRow);
+        Iterables.filter(catalog.getRelations(), UserObject.class).forEach(objects::addObject);
     }
 
     private void addSecurityColumns(
@@ -226,12 +230,16 @@ final class SchemaRows {
                                 "atthasmissing",
                                 column.missingValueText() != null))
                 .putAll(Map.of(
+                        "attgenerated",
+                        column.generation() == null
+                                ? ""
+                                : column.generation() == ColumnDefinition.Generation.STORED ? "s" : "v",
                         "atttypid",
-                        type.getClientOid(),
+                        column.getTypeOid(),
                         "attlen",
                         length,
                         "atttypmod",
-                        type.encodeModifiers(),
+                        column.domainId() == 0 ? type.encodeModifiers() : -1,
                         "attndims",
                         type.elementType() == null ? 0 : 1,
                         "attstorage",
@@ -244,6 +252,7 @@ final class SchemaRows {
         long oid = oids.getRelationOid(relation);
 
         switch (relation) {
+            case UserObject _ -> {}
             case SequenceDefinition sequence -> addSequence(sequence, oid);
             case ViewDefinition view -> {
                 addClass(view, oid, view.name(), view.columns(), Map.of())
@@ -327,7 +336,7 @@ final class SchemaRows {
     private @Nullable String formatDefault(TableDefinition table, ColumnDefinition column) {
         if (column.defaultSql() != null) {
             return SequenceReferences.replaceArguments(
-                    parenthesizeDefault(column.defaultSql()),
+                    column.generation() == null ? parenthesizeDefault(column.defaultSql()) : column.defaultSql(),
                     reference -> Optional.ofNullable(SequenceReferences.findId(reference))
                             .flatMap(relations::findSequence)
                             .map(this::formatRegclass)
@@ -347,8 +356,7 @@ final class SchemaRows {
     private void addColumnConstraints(TableDefinition table, ColumnDefinition column) {
         String defaultSql = formatDefault(table, column);
         if (defaultSql != null) {
-            String typeName =
-                    column.type().toString().replaceFirst("\\(.*\\)", "").replaceFirst("^character$", "bpchar");
+
             addRow(
                     "pg_attrdef",
                     Map.of(
@@ -359,7 +367,7 @@ final class SchemaRows {
                             "adnum",
                             column.id(),
                             "adbin",
-                            defaultSql.matches("'(?:[^']++|'')*+'") ? defaultSql + "::" + typeName : defaultSql));
+                            TypeRows.addLiteralCast(defaultSql, column.type())));
         }
         if (column.notNull()) {
             addConstraint(

@@ -6,6 +6,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
@@ -65,6 +66,8 @@ public final class SystemCatalog {
             CatalogType.OIDVECTOR,
             "proargtypes",
             CatalogType.OIDVECTOR,
+            "prosupport",
+            CatalogType.REGPROC,
             "typinput",
             CatalogType.REGPROC,
             "typoutput",
@@ -170,7 +173,7 @@ public final class SystemCatalog {
     public static Optional<RelationDefinition> findRelation(SchemaCatalog catalog, String schemaName, String name) {
         return isSystemSchema(schemaName)
                 ? Optional.ofNullable(RELATIONS.get(schemaName + "." + name))
-                : catalog.findRelation(schemaName, name);
+                : catalog.findRelation(schemaName, name).filter(relation -> !(relation instanceof UserObject));
     }
 
     /** Returns the relation that an unqualified name means. {@code pg_catalog} comes first unless the path lists it. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of the system tables for one execution of a statement. Thread-safe. */
@@ -31,6 +32,9 @@ public final class SystemRows {
             "pg_depend",
             "pg_rewrite",
             "pg_sequence",
+            "pg_enum",
+            "pg_type",
+            "pg_proc",
             "wharf_objects");
 
     private final SchemaCatalog catalog;
@@ -53,6 +57,7 @@ public final class SystemRows {
 
     private RowBatch createBatch(TableDefinition table) {
         List<Map<String, Object>> rows = listRows(table.name());
+        UserObjectNames names = new UserObjectNames(catalog, searchPath);
         List<ColumnVector> vectors = new ArrayList<>();
         for (ColumnDefinition column : table.columns()) {
             String defaultText = column.missingValueText();
@@ -61,7 +66,12 @@ public final class SystemRows {
             VectorBuilder builder = new VectorBuilder(column.type(), rows.size());
             for (Map<String, Object> row : rows) {
                 Object value = row.getOrDefault(column.name(), defaultValue);
-                builder.appendValue(value instanceof Integer number ? (Object) number.longValue() : value);
+                builder.appendValue(
+                        switch (value) {
+                            case Integer number -> (Object) number.longValue();
+                            case String text -> names.expandReferences(text);
+                            case null, default -> value;
+                        });
             }
             vectors.add(builder.build());
         }
@@ -73,8 +83,21 @@ public final class SystemRows {
             if (schemaRows == null) {
                 schemaRows = new SchemaRows(catalog, searchPath, cluster);
             }
-            return schemaRows.listRows(tableName);
+            return Stream.concat(listBuiltInRows(tableName).stream(), schemaRows.listRows(tableName).stream())
+                    .toList();
         }
+        return switch (tableName) {
+            case "pg_policy" -> cluster.listPolicies(catalog, searchPath);
+            case "pg_language" -> UserObjectRows.listLanguages();
+            case "pg_get_keywords" ->
+                Keywords.listRestrictedWords().stream()
+                        .map(word -> Map.<String, Object>of("word", word))
+                        .toList();
+            default -> cluster.listRows(tableName);
+        };
+    }
+
+    private List<Map<String, Object>> listBuiltInRows(String tableName) {
         return switch (tableName) {
             case "pg_type" -> {
                 long ownerOid = ObjectIdentifiers.hashName(
@@ -86,16 +109,11 @@ public final class SystemRows {
                                 .buildOrThrow())
                         .toList();
             }
-            case "pg_policy" -> cluster.listPolicies(catalog, searchPath);
             case "pg_proc" ->
                 Procedures.getProceduresByOid().entrySet().stream()
                         .map(entry -> describeProcedure(entry.getKey(), entry.getValue()))
                         .toList();
-            case "pg_get_keywords" ->
-                Keywords.listRestrictedWords().stream()
-                        .map(word -> Map.<String, Object>of("word", word))
-                        .toList();
-            default -> cluster.listRows(tableName);
+            default -> List.of();
         };
     }
 

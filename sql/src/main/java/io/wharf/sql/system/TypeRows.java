@@ -1,6 +1,7 @@
 package io.wharf.sql.system;
 
 import io.wharf.data.CatalogType;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.function.Procedures;
@@ -22,14 +23,27 @@ final class TypeRows {
 
     static long getCollationOid(SqlType type) {
         return switch (Objects.requireNonNullElse(type.elementType(), type).kind()) {
-            case TEXT, VARCHAR, CHAR -> DEFAULT_COLLATION_OID;
+            case TEXT, VARCHAR, CHAR -> type.getEnumId() == 0 ? DEFAULT_COLLATION_OID : 0;
             case NAME -> C_COLLATION_OID;
             default -> 0;
         };
     }
 
     static String getStorage(SqlType type) {
-        return type.kind().getStorageLength() > 0 ? "p" : type.kind() == TypeKind.NUMERIC ? "m" : "x";
+        return type.kind().getStorageLength() > 0 || type.name() != null
+                ? "p"
+                : type.kind() == TypeKind.NUMERIC ? "m" : "x";
+    }
+
+    /** Returns the default {@code sql}, with a cast to {@code type} if it is a quoted literal. */
+    static String addLiteralCast(String sql, SqlType type) {
+        if (!sql.matches("'(?:[^']++|'')*+'")) {
+            return sql;
+        }
+        return sql + "::"
+                + (type.getEnumId() != 0
+                        ? ObjectReferences.formatType(type)
+                        : type.toString().replaceFirst("\\(.*\\)", "").replaceFirst("^character$", "bpchar"));
     }
 
     static List<Map<String, Object>> listRows() {
@@ -66,7 +80,7 @@ final class TypeRows {
         rows.add(createRow("_" + name, "array", SqlType.createArray(type)));
     }
 
-    private static Map<String, Object> createRow(String name, String functionPrefix, SqlType type) {
+    static Map<String, Object> createRow(String name, String functionPrefix, SqlType type) {
         Map<String, Object> row = new HashMap<>();
         row.put("oid", type.getClientOid());
         row.put("typname", name);

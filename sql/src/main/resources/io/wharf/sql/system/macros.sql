@@ -2,9 +2,9 @@
 PREPARE pg_get_userbyid (oid) AS
 SELECT coalesce((SELECT rolname FROM pg_roles WHERE oid = $1), ('unknown (OID=' || $1 || ')')::name);
 PREPARE pg_table_is_visible (oid) AS SELECT is_visible FROM wharf_objects WHERE oid = $1;
-PREPARE pg_type_is_visible (oid) AS SELECT true FROM pg_type WHERE oid = $1;
+PREPARE pg_type_is_visible (oid) AS SELECT is_visible IS NOT FALSE FROM pg_type LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
 PREPARE pg_collation_is_visible (oid) AS SELECT true FROM pg_collation WHERE oid = $1;
-PREPARE pg_function_is_visible (oid) AS SELECT true FROM pg_proc WHERE oid = $1;
+PREPARE pg_function_is_visible (oid) AS SELECT is_visible IS NOT FALSE FROM pg_proc LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
 PREPARE pg_encoding_to_char (int) AS SELECT (CASE WHEN $1 = 6 THEN 'UTF8' ELSE '' END)::name;
 PREPARE pg_my_temp_schema AS SELECT coalesce(max(oid), 0::oid) FROM pg_namespace WHERE nspname = (current_schemas(false))[1] AND nspname ~ '^pg_temp';
 -- pg_namespace lists no temporary schema of another session.
@@ -23,8 +23,13 @@ SELECT CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
             ELSE (SELECT coalesce(index_columns[$2], '') FROM wharf_objects WHERE oid = $1) END;
 
 PREPARE pg_get_function_result (oid) AS
-SELECT CASE WHEN proretset THEN 'SETOF ' ELSE '' END || format_type(prorettype, NULL) FROM pg_proc WHERE oid = $1;
-PREPARE pg_get_function_arguments (oid) AS SELECT wharf_format_types(proargtypes) FROM pg_proc WHERE oid = $1;
+SELECT coalesce(result, CASE WHEN proretset THEN 'SETOF ' ELSE '' END || format_type(prorettype, NULL))
+FROM pg_proc LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
+PREPARE pg_get_function_arguments (oid) AS
+SELECT coalesce(definition, wharf_format_types(proargtypes)) FROM pg_proc LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
+PREPARE pg_get_function_identity_arguments (oid) AS
+SELECT coalesce(signature, wharf_format_types(proargtypes)) FROM pg_proc LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
+PREPARE pg_get_function_sqlbody (oid) AS SELECT NULL::text;
 PREPARE oidvectortypes (oid[]) AS SELECT wharf_format_types($1);
 -- A column is given by its name or its number.
 PREPARE wharf_get_column (oid, text) AS

@@ -40,11 +40,17 @@ CREATE TABLE pg_type (
     typrelid oid DEFAULT 0, typelem oid DEFAULT 0, typarray oid DEFAULT 0,
     typinput oid DEFAULT 0, typoutput oid DEFAULT 0, typreceive oid DEFAULT 0, typsend oid DEFAULT 0,
     typnotnull bool DEFAULT false, typbasetype oid DEFAULT 0, typtypmod int DEFAULT -1, typndims int DEFAULT 0,
-    typcollation oid DEFAULT 0, typdefault text, typacl text[], typstorage "char" DEFAULT 'p');
+    typcollation oid DEFAULT 0, typdefault text, typdefaultbin text, typacl text[], typstorage "char" DEFAULT 'p');
+CREATE TABLE pg_language (
+    oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid,
+    lanvalidator oid, lanacl text[]);
+CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
 CREATE TABLE pg_proc (
     oid oid, proname name, pronamespace oid DEFAULT 11, proowner oid DEFAULT 0, prokind "char", proretset bool,
     pronargs smallint, prorettype oid, proargtypes oid[], proallargtypes oid[], proargmodes "char"[], proargnames text[],
-    prosrc text, prolang oid DEFAULT 12, proacl text[]);
+    prosrc text, prolang oid DEFAULT 12, proacl text[], probin text, provolatile "char" DEFAULT 'v',
+    proisstrict bool DEFAULT false, prosecdef bool DEFAULT false, proleakproof bool DEFAULT false, proconfig text[],
+    procost real DEFAULT 100, prorows real DEFAULT 0, protrftypes oid[], prosupport oid DEFAULT 0, proparallel "char" DEFAULT 'u');
 CREATE TABLE pg_depend (
     classid oid, objid oid, objsubid int, refclassid oid, refobjid oid, refobjsubid int, deptype "char");
 CREATE TABLE pg_rewrite (
@@ -58,7 +64,7 @@ CREATE TABLE pg_get_keywords (word text);
 -- sequence_names has an element for each of column_names, which is empty if the column has no sequence.
 CREATE TABLE wharf_objects (
     oid oid, qualified_name text, display_name text, is_visible bool, definition text, size_bytes bigint DEFAULT 0,
-    index_columns text[], column_names text[], sequence_names text[]);
+    index_columns text[], column_names text[], sequence_names text[], signature text, result text);
 
 -- Supplied through ClusterInformation.listRows.
 CREATE TABLE pg_database (
@@ -124,7 +130,6 @@ CREATE TABLE wharf_index_storage (
 -- Always empty, because Wharf has no such objects.
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_available_extensions (name name, default_version text, installed_version text, comment text);
-CREATE TABLE pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel name);
 CREATE TABLE pg_extension (
     oid oid, extname name, extowner oid, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[],
     extcondition text[]);
@@ -157,9 +162,6 @@ CREATE TABLE pg_foreign_server (
     oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl text[], srvoptions text[]);
 CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 CREATE TABLE pg_init_privs (objoid oid, classoid oid, objsubid int, privtype "char", initprivs text[]);
-CREATE TABLE pg_language (
-    oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid,
-    lanvalidator oid, lanacl text[]);
 CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
 CREATE TABLE pg_operator (
     oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind "char", oprleft oid, oprright oid, oprcode oid);

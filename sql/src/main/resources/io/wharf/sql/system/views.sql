@@ -135,9 +135,9 @@ WHERE relkind = 'v' AND has_privilege IS NOT FALSE;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-       attnum::int AS ordinal_position, adbin::varchar AS column_default,
-       (CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END)::varchar AS is_nullable,
-       (CASE WHEN attndims > 0 THEN 'ARRAY' ELSE format_type(atttypid, NULL) END)::varchar AS data_type,
+       attnum::int AS ordinal_position, (CASE attgenerated WHEN '' THEN adbin END)::varchar AS column_default,
+       (CASE WHEN attnotnull OR domain_not_null THEN 'NO' ELSE 'YES' END)::varchar AS is_nullable,
+       (CASE WHEN attndims > 0 THEN 'ARRAY' WHEN typtype IN ('d', 'e') THEN 'USER-DEFINED' ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
        CASE WHEN typname IN ('varchar', 'bpchar') THEN modifier END AS character_maximum_length,
        CASE WHEN typname IN ('varchar', 'bpchar', 'text') THEN coalesce(4 * modifier, 1073741824) END
            AS character_octet_length,
@@ -151,14 +151,18 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
            WHEN typname IN ('time', 'timestamp', 'timestamptz', 'interval') THEN coalesce(modifier + 4, 6) END
            AS datetime_precision,
        NULL::varchar AS interval_type, NULL::int AS interval_precision, NULL::name AS character_set_name,
-       NULL::name AS collation_name, NULL::name AS domain_schema, NULL::name AS domain_name,
-       current_database() AS udt_catalog, 'pg_catalog'::name AS udt_schema, typname AS udt_name,
+       NULL::name AS collation_name, domain_schema, domain_name,
+       current_database() AS udt_catalog, (SELECT nspname FROM pg_namespace WHERE oid = typnamespace) AS udt_schema, typname AS udt_name,
        (CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar AS is_identity,
        (CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
-       'NEVER'::varchar AS is_generated,
-       NULL::varchar AS generation_expression, (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_updatable
-FROM (SELECT *, nullif(atttypmod, -1) - 4 AS modifier FROM pg_attribute) attributes
-JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = atttypid
+       (CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END)::varchar AS is_generated,
+       (CASE WHEN attgenerated <> '' THEN adbin END)::varchar AS generation_expression,
+       (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_updatable
+FROM (SELECT a.*, nullif(coalesce(typtypmod, atttypmod), -1) - 4 AS modifier, coalesce(typbasetype, atttypid) AS base_oid,
+             nspname AS domain_schema, typname AS domain_name, typnotnull AS domain_not_null
+      FROM pg_attribute a LEFT JOIN pg_type d ON d.oid = atttypid AND typtype = 'd'
+      LEFT JOIN pg_namespace dn ON dn.oid = typnamespace) attributes
+JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = base_oid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'v')
   AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);

@@ -42,7 +42,6 @@ class RefusalTest {
             CREATE TABLE u (a int REFERENCES t MATCH PARTIAL) | MATCH PARTIAL
             CREATE TABLE u (a int, CONSTRAINT c FOREIGN KEY (a, PERIOD b) REFERENCES t) | PERIOD
             CREATE TABLE u (a int PRIMARY KEY DEFERRABLE) | deferrable
-            CREATE TABLE u (a int GENERATED ALWAYS AS (1) STORED) | generated
             CREATE TABLE u (a numeric(50, 2)) | numeric(50,2)
             CREATE TABLE u (a text COLLATE "en_US") | en_US
             CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning

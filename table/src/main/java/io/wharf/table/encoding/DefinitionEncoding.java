@@ -13,6 +13,8 @@ import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
+import io.wharf.data.TypeName;
+import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.proto.ColumnRecord;
 import io.wharf.table.proto.CommentRecord;
@@ -65,6 +67,7 @@ public final class DefinitionEncoding {
         relation.columns().forEach(column -> builder.addColumns(encodeColumn(column)));
         switch (relation) {
             case TableDefinition table -> encodeTable(table, builder.getTableBuilder());
+            case UserObject object -> UserObjectEncoding.encodeObject(object, builder);
             case SequenceDefinition sequence ->
                 SequenceEncoding.encodeSequence(sequence, builder.clearColumns().getSequenceBuilder());
             case ViewDefinition view ->
@@ -82,6 +85,8 @@ public final class DefinitionEncoding {
     public static RelationDefinition decodeRelation(RelationRecord relation) {
         if (relation.hasSequence()) {
             return SequenceEncoding.decodeSequence(relation);
+        } else if (relation.hasType() || relation.hasFunction()) {
+            return UserObjectEncoding.decodeObject(relation);
         }
         List<ColumnDefinition> columns = relation.getColumnsList().stream()
                 .map(DefinitionEncoding::decodeColumn)
@@ -95,8 +100,7 @@ public final class DefinitionEncoding {
                     List.copyOf(relation.getTable().getPrimaryKeyList()),
                     relation.getTable().getNextColumnId(),
                     relation.getTable().getChecksList().stream()
-                            .map(check -> new CheckConstraint(
-                                    check.getName(), check.getSql(), List.copyOf(check.getColumnIdsList())))
+                            .map(DefinitionEncoding::decodeCheck)
                             .toList(),
                     relation.getTable().getIdentitiesList().stream()
                             .map(DefinitionEncoding::decodeIdentity)
@@ -131,14 +135,22 @@ public final class DefinitionEncoding {
         if (table.keyName() != null) {
             builder.setKeyName(table.keyName());
         }
-        table.checks()
-                .forEach(check -> builder.addChecksBuilder()
-                        .setName(check.name())
-                        .setSql(check.sql())
-                        .addAllColumnIds(check.columnIds()));
+        table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
         table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));
         table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
         table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));
+    }
+
+    static RelationRecord.Check encodeCheck(CheckConstraint check) {
+        return RelationRecord.Check.newBuilder()
+                .setName(check.name())
+                .setSql(check.sql())
+                .addAllColumnIds(check.columnIds())
+                .build();
+    }
+
+    static CheckConstraint decodeCheck(RelationRecord.Check check) {
+        return new CheckConstraint(check.getName(), check.getSql(), List.copyOf(check.getColumnIdsList()));
     }
 
     private static void encodeIdentity(Identity identity, RelationRecord.Identity.Builder builder) {
@@ -297,13 +309,21 @@ public final class DefinitionEncoding {
                 comment.getText());
     }
 
-    private static ColumnRecord encodeColumn(ColumnDefinition column) {
+    static ColumnRecord encodeColumn(ColumnDefinition column) {
         ColumnRecord.Builder builder = ColumnRecord.newBuilder()
                 .setId(column.id())
                 .setName(column.name())
                 .setType(encodeType(column.type()))
                 .setNotNull(column.notNull())
                 .setHasAsciiCollation(column.hasAsciiCollation());
+        builder.setDomainId(column.domainId());
+        TypeName name = column.type().findScalarName();
+        if (name != null) {
+            builder.setEnumId(name.id()).setEnumName(name.parts().getLast());
+        }
+        if (column.generation() != null) {
+            builder.setGeneration(column.generation().name());
+        }
         if (column.defaultSql() != null) {
             builder.setDefaultSql(column.defaultSql());
         }
@@ -316,15 +336,22 @@ public final class DefinitionEncoding {
         return builder.build();
     }
 
-    private static ColumnDefinition decodeColumn(ColumnRecord column) {
+    static ColumnDefinition decodeColumn(ColumnRecord column) {
+        SqlType type = decodeType(column.getType());
+        if (column.getEnumId() != 0) {
+            SqlType enumType = SqlType.createNamed(new TypeName(column.getEnumId(), List.of(column.getEnumName()), 0));
+            type = type.elementType() == null ? enumType : SqlType.createArray(enumType);
+        }
         return new ColumnDefinition(
                 column.getId(),
                 column.getName(),
-                decodeType(column.getType()),
+                type,
                 column.getNotNull(),
                 column.hasDefaultSql() ? column.getDefaultSql() : null,
                 column.hasMissingValueText() ? column.getMissingValueText() : null,
                 column.getHasAsciiCollation(),
-                column.hasNotNullName() ? column.getNotNullName() : null);
+                column.hasNotNullName() ? column.getNotNullName() : null,
+                column.getDomainId(),
+                column.hasGeneration() ? ColumnDefinition.Generation.valueOf(column.getGeneration()) : null);
     }
 }

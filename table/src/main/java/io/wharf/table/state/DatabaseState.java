@@ -289,6 +289,7 @@ public final class DatabaseState implements DatabaseSnapshot {
             state.catalog.checkPolicyDependencies(state.catalog);
         }
         state.catalog.checkReferences();
+        ObjectDependencies.checkChanges(changes, catalog, state.catalog);
         return state;
     }
 

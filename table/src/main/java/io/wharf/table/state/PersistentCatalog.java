@@ -8,6 +8,8 @@ import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.CommentKey;
+import io.wharf.data.FunctionDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
@@ -15,6 +17,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
+import io.wharf.data.TypeDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
 import io.wharf.table.ColumnLists;
@@ -70,6 +73,9 @@ public final class PersistentCatalog implements SchemaCatalog {
     private final Supplier<ImmutableListMultimap<Long, TableReference>> referencesByTableId =
             Suppliers.memoize(() -> TableReference.indexReferences(this));
 
+    private final Supplier<ImmutableListMultimap<String, FunctionDefinition>> functionsByName =
+            Suppliers.memoize(() -> FunctionDefinition.indexFunctions(this));
+
     private PersistentCatalog(
             PMap<CommentKey, String> comments,
             PSet<String> schemaNames,
@@ -122,6 +128,11 @@ public final class PersistentCatalog implements SchemaCatalog {
         return referencesByTableId.get().get(tableId);
     }
 
+    @Override
+    public List<FunctionDefinition> listFunctions(String functionName) {
+        return functionsByName.get().get(functionName);
+    }
+
     /** Throws 2BP01 if a foreign key refers to no unique key. */
     void checkReferences() {
         var _ = referencesByTableId.get();
@@ -144,7 +155,14 @@ public final class PersistentCatalog implements SchemaCatalog {
         return definitionVersions.getOrDefault(relationId, -1L);
     }
 
+    /** For a type, it returns the relations of any kind that use it. */
     public List<Long> listDependentViewIds(long relationId) {
+        if (relationsById.get(relationId) instanceof TypeDefinition) {
+            return relationsById.values().stream()
+                    .filter(relation -> ObjectReferences.listIds(relation).contains(relationId))
+                    .map(RelationDefinition::id)
+                    .toList();
+        }
         return relationsById.values().stream()
                 .filter(relation -> relation instanceof ViewDefinition view
                         && view.dependencyIds().contains(relationId))

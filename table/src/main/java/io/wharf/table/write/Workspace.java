@@ -5,6 +5,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -475,6 +476,10 @@ public final class Workspace {
     }
 
     private static List<Long> listDependencyIds(RelationDefinition relation) {
-        return relation instanceof ViewDefinition definition ? definition.dependencyIds() : List.of();
+        List<Long> ids = new ArrayList<>(ObjectReferences.listIds(relation));
+        if (relation instanceof ViewDefinition definition) {
+            ids.addAll(definition.dependencyIds());
+        }
+        return ids;
     }
 }

@@ -1,0 +1,44 @@
+CREATE TABLE t (id int PRIMARY KEY, x int, name text);
+INSERT INTO t VALUES (1, 10, 'a'), (2, 20, 'b'), (3, NULL, 'c');
+CREATE FUNCTION add(a int, b int DEFAULT 5) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT a + $2';
+CREATE FUNCTION add(int, int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION add(a text, b text) RETURNS text LANGUAGE sql STRICT RETURN concat(add.a, b);
+SELECT add(1, 2), add(1), add(b => 1, a => 7), add('x', 'y'), add('x', NULL), public.add(id, x) FROM t ORDER BY id;
+SELECT add(true);
+SELECT add(id % 2), add(count(*)::int) FROM t GROUP BY add(id % 2) ORDER BY 1;
+CREATE FUNCTION get_name(id int) RETURNS text LANGUAGE sql STABLE AS 'SELECT name FROM t WHERE id >= get_name.id ORDER BY id';
+SELECT id, get_name(id + 1), get_name((SELECT 2)) FROM t ORDER BY id;
+CREATE FUNCTION sum_above(int) RETURNS bigint LANGUAGE sql AS 'SELECT sum(x) FROM t WHERE id > $1';
+SELECT sum_above(id) FROM t ORDER BY id;
+CREATE FUNCTION list_rows(n int) RETURNS TABLE (k int, v text) LANGUAGE sql AS 'SELECT id, name FROM t WHERE id <= n';
+SELECT * FROM list_rows(2) ORDER BY k;
+SELECT id, v FROM t, list_rows(id - 1) ORDER BY 1, 2;
+CREATE FUNCTION list_ids(n int) RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM t ORDER BY id DESC LIMIT n';
+SELECT * FROM list_ids(2), add(1) a ORDER BY 1;
+CREATE FUNCTION subtract_self(v float8) RETURNS float8 LANGUAGE sql RETURN v - v;
+SELECT max(abs(subtract_self(random()))) FROM t;
+CREATE FUNCTION draw() RETURNS float8 LANGUAGE sql RETURN random();
+SELECT count(DISTINCT draw()) FROM t;
+CREATE FUNCTION lower(int) RETURNS int LANGUAGE sql RETURN $1 - 1;
+SELECT lower(2), lower('A');
+CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS 'SELECT true';
+CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS 'SELECT 1, 2';
+CREATE FUNCTION broken() RETURNS int LANGUAGE sql AS 'SELECT missing';
+CREATE VIEW v AS SELECT id, add(id) AS a, get_name(id) AS n FROM t;
+CREATE TABLE u (a int DEFAULT add(1) CHECK (add(a) < 100), b bigint GENERATED ALWAYS AS (add(a, a)) STORED);
+CREATE OR REPLACE FUNCTION add(a int, b int DEFAULT 5) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE OR REPLACE FUNCTION add(a int, b int DEFAULT 5) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT a * b';
+ALTER FUNCTION add(int, int) RENAME TO multiply;
+SELECT * FROM v ORDER BY id;
+INSERT INTO u DEFAULT VALUES RETURNING *;
+INSERT INTO u VALUES (50);
+SELECT proname, provolatile, proisstrict, proretset, pg_get_function_arguments(oid), pg_get_function_result(oid) FROM pg_proc WHERE proname IN ('multiply', 'list_rows', 'list_ids') ORDER BY 1;
+DROP FUNCTION multiply;
+DROP FUNCTION get_name(int);
+DROP FUNCTION get_name(int) CASCADE;
+DROP FUNCTION get_name(int);
+DROP FUNCTION IF EXISTS get_name(int);
+SELECT * FROM v;
+UPDATE t SET x = sum_above(0); -- refused
+CREATE FUNCTION read_as_owner() RETURNS int LANGUAGE sql SECURITY DEFINER RETURN 1; -- refused
+CREATE FUNCTION delete_rows() RETURNS int LANGUAGE sql AS 'DELETE FROM t RETURNING id'; -- refused

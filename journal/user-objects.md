@@ -1,0 +1,13 @@
+# User-defined objects
+
+Enums, domains, generated columns and SQL functions exist only in the binder and the catalog. Storage, the optimizer and both executors see text, CASE and
+subqueries, so no write path or executor can forget one of them, and a table without them has the same plans as before.
+
+**Types and functions are stored as relations.** They get transactional DDL, owners, comments, checkpoints and plan invalidation from that. Stored text names
+them by id, so a rename changes one record. The owner checks dependencies at commit, which decides between a drop and a concurrent first use.
+
+**An enum value is its label.** Ordinals would sort without a lookup, but `ADD VALUE ... BEFORE` would need an indirection anyway, and every output path (COPY,
+JSON, arrays, Parquet, `AS OF`) would need the catalog. Data files encode repeated text with a dictionary. The costs are that range predicates on an enum prune
+no files, and that `RENAME VALUE` would rewrite tables, so it is refused while the type is in use.
+
+**Functions are inlined.** There is no call stack at run time. The calls whose meaning inlining would change are refused.

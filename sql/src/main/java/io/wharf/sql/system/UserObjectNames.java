@@ -1,0 +1,99 @@
+package io.wharf.sql.system;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
+import io.wharf.data.ObjectReferences;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeDefinition;
+import io.wharf.data.UserObject;
+import io.wharf.sql.function.TypeNameFunctions;
+import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.Parser;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Converts between types or functions and their names under one search path. */
+public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
+    public Optional<TypeDefinition> findType(List<String> nameParts) {
+        Long id = ObjectReferences.findId(nameParts);
+        return (id != null
+                        ? catalog.findRelation(id).stream()
+                        : listSchemaNames(nameParts).stream()
+                                .flatMap(schemaName -> catalog.findRelation(schemaName, nameParts.getLast()).stream()))
+                .filter(TypeDefinition.class::isInstance)
+                .map(TypeDefinition.class::cast)
+                .findFirst();
+    }
+
+    /** Returns the overloads of a name, without those that one in an earlier schema hides. */
+    public List<FunctionDefinition> listFunctions(List<String> nameParts) {
+        Long id = ObjectReferences.findId(nameParts);
+        if (id != null) {
+            return catalog.findRelation(id).orElse(null) instanceof FunctionDefinition function
+                    ? List.of(function)
+                    : List.of();
+        }
+        List<FunctionDefinition> overloads = catalog.listFunctions(nameParts.getLast());
+        if (overloads.isEmpty()) {
+            return overloads;
+        }
+        Map<String, FunctionDefinition> functionsBySignature = new LinkedHashMap<>();
+        for (String schemaName : listSchemaNames(nameParts)) {
+            overloads.stream()
+                    .filter(function -> function.schemaName().equals(schemaName))
+                    .forEach(function -> functionsBySignature.putIfAbsent(function.name(), function));
+        }
+        return List.copyOf(functionsBySignature.values());
+    }
+
+    private List<String> listSchemaNames(List<String> nameParts) {
+        return nameParts.size() == 1 ? searchPath : List.of(nameParts.get(nameParts.size() - 2));
+    }
+
+    boolean isVisible(UserObject object) {
+        return object instanceof FunctionDefinition function
+                ? listFunctions(List.of(function.functionName())).contains(function)
+                : findType(List.of(object.name())).equals(Optional.of(object));
+    }
+
+    String formatName(UserObject object) {
+        return (isVisible(object) ? "" : Keywords.quoteIdentifier(object.schemaName()) + ".")
+                + Keywords.quoteIdentifier(
+                        object instanceof FunctionDefinition function ? function.functionName() : object.name());
+    }
+
+    /** Returns the declared type of {@code column}, without modifiers. */
+    String formatType(ColumnDefinition column) {
+        return catalog.findRelation(column.domainId() == 0 ? column.type().getEnumId() : column.domainId())
+                .map(type -> formatName((UserObject) type)
+                        + (column.domainId() == 0 && column.type().elementType() != null ? "[]" : ""))
+                .orElseGet(() -> TypeNameFunctions.formatType(column.getTypeOid(), null));
+    }
+
+    /** Returns stored text with names in place of its {@link ObjectReferences}. */
+    public String expandReferences(String sql) {
+        return ObjectReferences.replaceReferences(sql, catalog, this::formatName);
+    }
+
+    public Optional<String> findTypeName(long oid) {
+        return catalog.getRelations().stream()
+                .filter(type -> type instanceof TypeDefinition && UserObject.computeOid(type.id()) == (oid & ~1L))
+                .map(type -> formatName((UserObject) type) + (oid % 2 == 0 ? "" : "[]"))
+                .findFirst();
+    }
+
+    public Optional<Long> findTypeOid(String typeName) {
+        try {
+            SqlType parsed = Parser.parseTypeName(typeName);
+            return Optional.ofNullable(parsed.findScalarName())
+                    .flatMap(name -> findType(name.parts()))
+                    .map(type -> UserObject.computeOid(type.id()) + (parsed.elementType() == null ? 0L : 1L));
+        } catch (WharfException _) {
+            return Optional.empty();
+        }
+    }
+}
