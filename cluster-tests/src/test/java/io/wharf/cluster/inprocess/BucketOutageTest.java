@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** The log and the catalog are available, but checkpoints are not, as in an outage of the data bucket. */
 class BucketOutageTest extends InProcessCluster {
     @Test
-    @KnownIssue(failurePattern = "the lease of the loaded database")
+    
     void takeoverThatWaitsForACheckpointLeavesOtherLeasesUnchanged() throws InterruptedException {
         setOptions(AUTOMATIC_FAILOVER);
         InProcessNode owner = startNode("ingest-0");
@@ -28,5 +28,8 @@ class BucketOutageTest extends InProcessCluster {
         Thread.sleep(AUTOMATIC_FAILOVER.failureTimeout().multipliedBy(5));
 
         assertThat(readLease("loaded")).as("the lease of the loaded database").isEqualTo(expectedLease);
-    }
+
+watcher.store.clearFaults();
+waitUntil(() -> watcher.ownsDatabase(counters));
+}
 }

@@ -19,8 +19,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Offers each lease that this node has declined for lack of heap to one node after another, until one has loaded the database and
- * taken it. If none does, this node takes over and spills the unflushed rows.
+ * Offers each lease that this node has declined for lack of heap, or whose checkpoint it cannot read, to one node after another, until one has loaded the database and
+ * taken it. If none does, this node spills the unflushed rows, or keeps trying to read.
  */
 final class LeaseOffers {
     /** No further offer starts after this many response timeouts, since the database has no owner meanwhile. */
@@ -55,7 +55,7 @@ final class LeaseOffers {
     synchronized void offerDeclinedLeases() {
         Topology topology = membership.getTopology();
         List<DatabaseRecord> databases = topology.getLiveDatabases().stream()
-                .filter(replicas::isDeclined)
+                .filter(database -> replicas.isDeclined(database) || owners.isUnableToLoad(database))
                 .toList();
         offers.keySet().retainAll(databases);
         databases.forEach(database -> advanceOffer(
@@ -82,12 +82,12 @@ final class LeaseOffers {
             offer.askedNodes.add(candidate.get());
             // The next step must see a lease that the candidate has taken.
             offer.call = sendOffer(candidate.get(), database)
-                    .thenRunAsync(() -> membership.refreshTopology(Duration.ZERO), Thread::startVirtualThread);
+                    .thenCompose(_ -> membership.requestRefresh(Duration.ZERO));
         } else {
             // If even that fails, the offers start again.
             offers.remove(database);
-            replicas.acceptDeclinedLease(database);
-            owners.reconcileOwners();
+            if (replicas.isDeclined(database)) { replicas.acceptDeclinedLease(database);
+            owners.reconcileOwners(); }
         }
     }
 

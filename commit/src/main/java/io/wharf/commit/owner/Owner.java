@@ -46,8 +46,9 @@ final class Owner {
     private volatile @Nullable CommitLoop loop;
     private volatile boolean stopped;
     private volatile boolean overHeapLimit;
+private volatile boolean unableToLoad;
 
-    /** Since when the takeover has been writing its fence or failing to reach storage. */
+    /** Since when the takeover has been trying to write its fence. */
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
 
     Owner(
@@ -146,7 +147,9 @@ final class Owner {
         return overHeapLimit;
     }
 
-    /** Returns whether the owner accepts writes, after waiting at most {@code timeout} for its takeover. */
+    boolean isUnableToLoad() { return unableToLoad; }
+
+/** Returns whether the owner accepts writes, after waiting at most {@code timeout} for its takeover. */
     boolean awaitTakeover(Duration timeout) {
         return takeoverEnd
                         .copy()
@@ -182,8 +185,11 @@ final class Owner {
     }
 
     private boolean tryTakeOver() {
-        try {
+        boolean isLoaded = false;
+try {
             replica.confirmHead();
+isLoaded = true;
+unableToLoad = false;
             markBlocked();
             LogHead head = replica.getFollower().appendFence(lease.epoch());
             if (head.epoch() == lease.epoch()) {
@@ -199,11 +205,10 @@ final class Owner {
                     replica.getDatabaseId(),
                     lease.epoch(),
                     e.toString());
-            if (e instanceof StoreUnavailableException
-                    || (e instanceof WharfException failure && failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW)) {
-                markBlocked();
-            } else {
-                // A damaged log would fail on any node, and must not cost this one its other leases.
+            boolean isUnavailable = e instanceof StoreUnavailableException || (e instanceof WharfException failure && failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW);
+unableToLoad = isUnavailable && !isLoaded;
+if (!isUnavailable || !isLoaded) {
+// A damaged log or an outage of the data bucket affects any node, and must not cost this one its other leases.
                 blockedSinceNanos = OptionalLong.empty();
             }
             overHeapLimit = replica.getFollower().isOverLimit();

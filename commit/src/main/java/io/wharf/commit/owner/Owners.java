@@ -205,11 +205,11 @@ public final class Owners {
         return owners.values().stream().map(Owner::findActiveLoop).anyMatch(loop -> loop != null && loop.isSlow());
     }
 
-    /** Returns whether a put or a heartbeat is slow, and no other write of this node has completed meanwhile. */
+    /** Returns whether a put or a heartbeat is slow, and no other write of this node has completed meanwhile. A stalled owner waits for its eviction instead. */
     public boolean areWritesBlocked() {
         long delayNanos = membership.getWriteProbe().getLastWriteAgeNanos() - CommitLoop.SLOW_PUT_NANOS;
         return delayNanos > 0
-                && (delayNanos > environment.options().heartbeatInterval().toNanos() || hasSlowOwner());
+                && !hasStalledOwner() && (delayNanos > environment.options().heartbeatInterval().toNanos() || hasSlowOwner());
     }
 
     /** Returns the {@link CommitLoad} of each owned database that has one, by database id. */
@@ -236,7 +236,13 @@ public final class Owners {
         }
     }
 
-    /** Returns whether the commit loop for the lease of {@code database} has stopped. */
+    /** Returns whether the takeover for the lease of {@code database} waits for an object that storage does not return. */
+boolean isUnableToLoad(DatabaseRecord database) {
+Owner owner = owners.get(database.id());
+return owner != null && owner.getLease().equals(database.lease()) && owner.isUnableToLoad();
+}
+
+/** Returns whether the commit loop for the lease of {@code database} has stopped. */
     boolean hasEnded(DatabaseRecord database) {
         Owner owner = owners.get(database.id());
         return owner != null && owner.getLease().equals(database.lease()) && owner.hasEnded();

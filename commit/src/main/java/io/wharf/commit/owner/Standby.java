@@ -45,7 +45,7 @@ public final class Standby {
     private final Replicas replicas;
     private final CommitEnvironment environment;
     private final long startNanos;
-    private final Map<String, Long> releaseNanosByDatabaseId = new HashMap<>();
+    private final Map<String, Long> reloadNanosByDatabaseId = new HashMap<>();
     private long checkedAtNanos;
 
     public Standby(Catalog catalog, Membership membership, Replicas replicas, CommitEnvironment environment) {
@@ -74,7 +74,7 @@ public final class Standby {
         listStandbyReplicas()
                 .filter(replica -> !databaseIds.contains(replica.getDatabaseId()))
                 .forEach(replica -> replica.setStandbyRole(StandbyRole.NONE));
-        releaseNanosByDatabaseId.values().removeIf(releaseNanos -> nowNanos - releaseNanos > RELOAD_DELAY.toNanos());
+        reloadNanosByDatabaseId.values().removeIf(reloadNanos -> nowNanos - reloadNanos > 0);
         releaseUnderMemoryPressure();
         databases.forEach(this::followDatabase);
         if (nowNanos - checkedAtNanos >= VERSION_CHECK_INTERVAL.toNanos()) {
@@ -100,7 +100,7 @@ public final class Standby {
     private void releaseUnderMemoryPressure() {
         listStandbyReplicas()
                 .filter(replica -> replica.getFollower().isOverLimit())
-                .forEach(this::releaseReplica);
+                .forEach(replica -> releaseReplica(replica, RELOAD_DELAY));
         while (!hasFreeMemory(4)) {
             Optional<Replica> largest = listStandbyReplicas()
                     .max(Comparator.comparingLong(
@@ -108,14 +108,14 @@ public final class Standby {
             if (largest.isEmpty()) {
                 return;
             }
-            releaseReplica(largest.get());
+            releaseReplica(largest.get(), RELOAD_DELAY);
         }
     }
 
-    private void releaseReplica(Replica replica) {
-        LOG.info("database {} has no standby for {} s", replica.getDatabaseId(), RELOAD_DELAY.toSeconds());
-        releaseNanosByDatabaseId.put(
-                replica.getDatabaseId(), environment.ticker().read());
+    private void releaseReplica(Replica replica, Duration reloadDelay) {
+        LOG.info("database {} has no standby for {} s", replica.getDatabaseId(), reloadDelay.toSeconds());
+        reloadNanosByDatabaseId.put(
+                replica.getDatabaseId(), environment.ticker().read() + reloadDelay.toNanos());
         replicas.releaseStandbyReplica(replica);
     }
 
@@ -126,7 +126,7 @@ public final class Standby {
                         : StandbyRole.OWNER;
         Replica existing = replicas.getReplicas().get(database.id());
         if ((existing != null && existing.getStandbyRole() == role)
-                || releaseNanosByDatabaseId.containsKey(database.id())
+                || reloadNanosByDatabaseId.containsKey(database.id())
                 || !hasFreeMemory(2)) {
             return;
         }
@@ -137,12 +137,8 @@ public final class Standby {
                 prefetchKeyIndexes(replica);
             }
         } catch (WharfException e) {
-            if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
-                replica.setStandbyRole(StandbyRole.NONE);
-                throw e;
-            }
             LOG.warn("cannot load database {} as its standby: {}", database.name(), e.getMessage());
-            releaseReplica(replica);
+releaseReplica(replica, e.getSqlState() == SqlState.CANNOT_CONNECT_NOW ? VERSION_CHECK_INTERVAL : RELOAD_DELAY);
         }
     }
 
