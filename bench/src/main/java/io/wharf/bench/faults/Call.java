@@ -1,4 +1,6 @@
 package io.wharf.bench.faults;
 
+import io.wharf.bench.harness.Group;
+
 /** A short request as an application sees it: including its login, and its repetition after the planned end of a session. A conflict is no failure. */
-record Call(Interval interval, boolean failed) {}
+record Call(Group group, boolean isWrite, Interval interval, boolean failed) {}

@@ -20,7 +20,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
     private record Gaps(double writeGapMillis, double readGapMillis) {}
 
     /**
-     * One fault's row.
+     * One fault's row. It leaves out the requests to a group whose node has failed.
      *
      * @param mainWriteGapMillis that of the first database, whose frequent writes measure it more exactly
      * @param gapAfterRepairMillis how long after the repair every database had acknowledged a write
@@ -31,7 +31,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
             double mainWriteGapMillis,
             double readGapMillis,
             double gapAfterRepairMillis,
-            double maxRequestMillis,
+            double maxWriteMillis, double maxReadMillis,
             long slowRequests,
             long failedRequests,
             long takeovers) {}
@@ -71,7 +71,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
         Gaps gaps = measureGaps(fault.interval());
         List<Call> calls = databases.stream()
                 .flatMap(database -> database.getHistory().calls.stream())
-                .filter(call -> call.interval().overlapsInterval(fault.interval()))
+                .filter(call -> call.interval().overlapsInterval(fault.interval())).filter(call -> fault.kind() == FaultKind.ROLLING_RESTART || !fault.hitsGroup(call.group()))
                 .toList();
         Stream<Interval> gapsAfterRepair = databases.stream()
                 .flatMap(database -> database.getWriteGaps().stream())
@@ -82,7 +82,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
                 findLongestMillis(databases.getFirst().getWriteGaps().stream(), fault.interval()),
                 gaps.readGapMillis,
                 findLongestMillis(gapsAfterRepair, fault.interval()),
-                findLongestMillis(calls.stream().map(Call::interval), fault.interval()),
+                findLongestMillis(calls.stream().filter(Call::isWrite).map(Call::interval), fault.interval()), findLongestMillis(calls.stream().filter(call -> !call.isWrite()).map(Call::interval), fault.interval()),
                 calls.stream()
                         .filter(call -> call.interval().getNanos() > SLOW_REQUEST_DURATION.toNanos())
                         .count(),

@@ -59,7 +59,7 @@ final class RecordingClient implements AutoCloseable {
 
     /** Sends a write, unless the node cannot be reached. */
     void sendWrite(WriteKind kind) {
-        Call call = runCall(() -> attemptWrite(kind));
+        Call call = runCall(true, () -> attemptWrite(kind));
         if (kind != WriteKind.MERGE) {
             history.calls.add(call);
         }
@@ -68,17 +68,17 @@ final class RecordingClient implements AutoCloseable {
     /** Reads a snapshot, and returns whether that succeeded. */
     @CanIgnoreReturnValue
     boolean sendRead() {
-        history.calls.add(runCall(this::attemptRead));
+        history.calls.add(runCall(false, this::attemptRead));
         return lastFailure == null;
     }
 
-    private Call runCall(Runnable attempt) {
+    private Call runCall(boolean isWrite, Runnable attempt) {
         long startTime = Clock.getNanos();
         Optional<SQLException> failure = runAttempt(attempt);
         if (failure.filter(Client::isSessionEnd).isPresent()) {
             failure = runAttempt(attempt);
         }
-        return new Call(
+        return new Call(group, isWrite, 
                 new Interval(startTime, Clock.getNanos()),
                 failure.filter(exception -> !CONFLICT_STATES.contains(String.valueOf(exception.getSQLState())))
                         .isPresent());

@@ -1,5 +1,6 @@
 package io.wharf.commit.node;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
@@ -143,6 +144,7 @@ public final class FailureDetector {
     private final ClusterClock clock;
     private final Executor executor;
     private final PartitionGuard partitionGuard;
+private final AtomicBoolean evicting = new AtomicBoolean();
     private final Map<NodeRecord, Watch> watches = new ConcurrentHashMap<>();
     private volatile Map<NodeRecord, Integer> ranks = Map.of();
     private Set<NodeRecord> pingedNodes = Set.of();
@@ -187,12 +189,7 @@ public final class FailureDetector {
                         (_, failure) -> {
                             if (failure instanceof RpcException e
                                     && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
-                                if (membership.refreshTopology(Duration.ZERO).isUp(node)) {
-                                    evictNodes(
-                                            Map.of(node, Failure.CONNECTION_REFUSED),
-                                            (_, _) -> false,
-                                            membership.getNode());
-                                }
+                                evictNodes(Map.of(node, Failure.CONNECTION_REFUSED), (_, _) -> false, membership.getNode());
                             } else if (failure != null && remainingPingCount > 1) {
                                 evictIfRefused(node, remainingPingCount - 1);
                             }
@@ -297,10 +294,25 @@ public final class FailureDetector {
         }
     }
 
-    private void evictNodes(
-            Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
-        failures.forEach((node, failure) -> LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description));
-        membership.updateTopology(current -> {
+    /** Does nothing during another eviction by this node, because competing writes of the topology delay each other. */
+private void evictNodes(Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
+if (evicting.compareAndSet(false, true)) {
+try {
+Topology topology = storeEvictions(failures, keepsLeases, self);
+failures.forEach((node, failure) -> {
+if (topology.nodes().getOrDefault(node.getNodeId(), node).state() != NodeRecord.State.STOPPED) {
+LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description);
+peers.notifyTopologyChange(node);
+}
+});
+} finally {
+evicting.set(false);
+}
+}
+}
+
+private Topology storeEvictions(Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
+return membership.updateTopology(current -> {
             Topology updated = current;
             for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) {
                 if (keepsLeases.test(entry.getKey(), current)) {
@@ -312,7 +324,7 @@ public final class FailureDetector {
             }
             return updated;
         });
-        failures.keySet().forEach(peers::notifyTopologyChange);
+        
     }
 
     /**
