@@ -34,6 +34,7 @@ final class CacheWarmer implements AutoCloseable {
     /** After a power loss of all machines, no node serves during this time. See journal/fault-testing.md. */
     private static final Duration WARMING_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Duration PLANNED_WARMING_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FINAL_SAVE_TIMEOUT = Duration.ofSeconds(1);
     private static final long SAVE_INTERVAL_SECONDS = 5;
     private static final int CONCURRENT_TABLE_COUNT = 8;
@@ -62,7 +63,7 @@ final class CacheWarmer implements AutoCloseable {
 
     /** Loads what the group last used, and then starts to record. After a timeout, it returns and continues in the background. */
     void warmCaches() {
-        awaitTask(CompletableFuture.runAsync(this::loadTables, saver), WARMING_TIMEOUT);
+        awaitTask(CompletableFuture.runAsync(this::loadTables, saver), commits.isPlannedStart() ? PLANNED_WARMING_TIMEOUT : WARMING_TIMEOUT);
         var _ = saver.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::saveUsage), SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
