@@ -160,12 +160,15 @@ public final class CommitService implements AutoCloseable {
     }
 
     /** Returns whether this node has not crashed and another of its group is up, so that no client waits for its start. */
-public boolean isPlannedStart() { return !getNode().recovered() && getTopology().hasGroupPeer(getNode()); }
+    public boolean isPlannedStart() {
+        return !getNode().recovered() && getTopology().hasGroupPeer(getNode());
+    }
 
-/** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
+    /** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
     public void preloadGroupDatabases() {
         List<NodeRecord> watchers = getTopology().getWatchers(getNode());
-if (isPlannedStart() && !watchers.isEmpty()) { String peerId = watchers.getFirst().getNodeId();
+        if (isPlannedStart() && !watchers.isEmpty()) {
+            String peerId = watchers.getFirst().getNodeId();
             CompletableFuture.runAsync(
                             () -> catalog.findPins(peerId)
                                     .ifPresent(pins -> node.replicas()

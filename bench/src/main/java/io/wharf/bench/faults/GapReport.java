@@ -31,7 +31,8 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
             double mainWriteGapMillis,
             double readGapMillis,
             double gapAfterRepairMillis,
-            double maxWriteMillis, double maxReadMillis,
+            double maxWriteMillis,
+            double maxReadMillis,
             long slowRequests,
             long failedRequests,
             long takeovers) {}
@@ -71,7 +72,8 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
         Gaps gaps = measureGaps(fault.interval());
         List<Call> calls = databases.stream()
                 .flatMap(database -> database.getHistory().calls.stream())
-                .filter(call -> call.interval().overlapsInterval(fault.interval())).filter(call -> fault.kind() == FaultKind.ROLLING_RESTART || !fault.hitsGroup(call.group()))
+                .filter(call -> call.interval().overlapsInterval(fault.interval()))
+                .filter(call -> fault.kind() == FaultKind.ROLLING_RESTART || !fault.hitsGroup(call.group()))
                 .toList();
         Stream<Interval> gapsAfterRepair = databases.stream()
                 .flatMap(database -> database.getWriteGaps().stream())
@@ -82,7 +84,8 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
                 findLongestMillis(databases.getFirst().getWriteGaps().stream(), fault.interval()),
                 gaps.readGapMillis,
                 findLongestMillis(gapsAfterRepair, fault.interval()),
-                findLongestMillis(calls.stream().filter(Call::isWrite).map(Call::interval), fault.interval()), findLongestMillis(calls.stream().filter(call -> !call.isWrite()).map(Call::interval), fault.interval()),
+                findLongestMillis(calls.stream().filter(Call::isWrite).map(Call::interval), fault.interval()),
+                findLongestMillis(calls.stream().filter(call -> !call.isWrite()).map(Call::interval), fault.interval()),
                 calls.stream()
                         .filter(call -> call.interval().getNanos() > SLOW_REQUEST_DURATION.toNanos())
                         .count(),

@@ -78,7 +78,9 @@ final class RecordingClient implements AutoCloseable {
         if (failure.filter(Client::isSessionEnd).isPresent()) {
             failure = runAttempt(attempt);
         }
-        return new Call(group, isWrite, 
+        return new Call(
+                group,
+                isWrite,
                 new Interval(startTime, Clock.getNanos()),
                 failure.filter(exception -> !CONFLICT_STATES.contains(String.valueOf(exception.getSQLState())))
                         .isPresent());

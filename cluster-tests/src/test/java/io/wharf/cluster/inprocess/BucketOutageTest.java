@@ -3,14 +3,12 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.catalog.Lease;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import org.junit.jupiter.api.Test;
 
 /** The log and the catalog are available, but checkpoints are not, as in an outage of the data bucket. */
 class BucketOutageTest extends InProcessCluster {
     @Test
-    
     void takeoverThatWaitsForACheckpointLeavesOtherLeasesUnchanged() throws InterruptedException {
         setOptions(AUTOMATIC_FAILOVER);
         InProcessNode owner = startNode("ingest-0");
@@ -29,7 +27,7 @@ class BucketOutageTest extends InProcessCluster {
 
         assertThat(readLease("loaded")).as("the lease of the loaded database").isEqualTo(expectedLease);
 
-watcher.store.clearFaults();
-waitUntil(() -> watcher.ownsDatabase(counters));
-}
+        watcher.store.clearFaults();
+        waitUntil(() -> watcher.ownsDatabase(counters));
+    }
 }

@@ -1,6 +1,5 @@
 package io.wharf.commit.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
@@ -32,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -144,7 +144,7 @@ public final class FailureDetector {
     private final ClusterClock clock;
     private final Executor executor;
     private final PartitionGuard partitionGuard;
-private final AtomicBoolean evicting = new AtomicBoolean();
+    private final AtomicBoolean evicting = new AtomicBoolean();
     private final Map<NodeRecord, Watch> watches = new ConcurrentHashMap<>();
     private volatile Map<NodeRecord, Integer> ranks = Map.of();
     private Set<NodeRecord> pingedNodes = Set.of();
@@ -189,7 +189,10 @@ private final AtomicBoolean evicting = new AtomicBoolean();
                         (_, failure) -> {
                             if (failure instanceof RpcException e
                                     && e.getReason() == RpcException.Reason.CONNECTION_REFUSED) {
-                                evictNodes(Map.of(node, Failure.CONNECTION_REFUSED), (_, _) -> false, membership.getNode());
+                                evictNodes(
+                                        Map.of(node, Failure.CONNECTION_REFUSED),
+                                        (_, _) -> false,
+                                        membership.getNode());
                             } else if (failure != null && remainingPingCount > 1) {
                                 evictIfRefused(node, remainingPingCount - 1);
                             }
@@ -295,24 +298,26 @@ private final AtomicBoolean evicting = new AtomicBoolean();
     }
 
     /** Does nothing during another eviction by this node, because competing writes of the topology delay each other. */
-private void evictNodes(Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
-if (evicting.compareAndSet(false, true)) {
-try {
-Topology topology = storeEvictions(failures, keepsLeases, self);
-failures.forEach((node, failure) -> {
-if (topology.nodes().getOrDefault(node.getNodeId(), node).state() != NodeRecord.State.STOPPED) {
-LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description);
-peers.notifyTopologyChange(node);
-}
-});
-} finally {
-evicting.set(false);
-}
-}
-}
+    private void evictNodes(
+            Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
+        if (evicting.compareAndSet(false, true)) {
+            try {
+                Topology topology = storeEvictions(failures, keepsLeases, self);
+                failures.forEach((node, failure) -> {
+                    if (topology.nodes().getOrDefault(node.getNodeId(), node).state() != NodeRecord.State.STOPPED) {
+                        LOG.warn("evicting node {}: {}", node.getNodeId(), failure.description);
+                        peers.notifyTopologyChange(node);
+                    }
+                });
+            } finally {
+                evicting.set(false);
+            }
+        }
+    }
 
-private Topology storeEvictions(Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
-return membership.updateTopology(current -> {
+    private Topology storeEvictions(
+            Map<NodeRecord, Failure> failures, BiPredicate<NodeRecord, Topology> keepsLeases, NodeRecord self) {
+        return membership.updateTopology(current -> {
             Topology updated = current;
             for (Map.Entry<NodeRecord, Failure> entry : failures.entrySet()) {
                 if (keepsLeases.test(entry.getKey(), current)) {
@@ -324,7 +329,6 @@ return membership.updateTopology(current -> {
             }
             return updated;
         });
-        
     }
 
     /**

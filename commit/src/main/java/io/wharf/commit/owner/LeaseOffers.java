@@ -81,13 +81,15 @@ final class LeaseOffers {
         if (candidate.isPresent() && environment.ticker().read() - offer.startNanos < periodNanos) {
             offer.askedNodes.add(candidate.get());
             // The next step must see a lease that the candidate has taken.
-            offer.call = sendOffer(candidate.get(), database)
-                    .thenCompose(_ -> membership.requestRefresh(Duration.ZERO));
+            offer.call =
+                    sendOffer(candidate.get(), database).thenCompose(_ -> membership.requestRefresh(Duration.ZERO));
         } else {
             // If even that fails, the offers start again.
             offers.remove(database);
-            if (replicas.isDeclined(database)) { replicas.acceptDeclinedLease(database);
-            owners.reconcileOwners(); }
+            if (replicas.isDeclined(database)) {
+                replicas.acceptDeclinedLease(database);
+                owners.reconcileOwners();
+            }
         }
     }
 

@@ -46,7 +46,7 @@ final class Owner {
     private volatile @Nullable CommitLoop loop;
     private volatile boolean stopped;
     private volatile boolean overHeapLimit;
-private volatile boolean unableToLoad;
+    private volatile boolean unableToLoad;
 
     /** Since when the takeover has been trying to write its fence. */
     private volatile OptionalLong blockedSinceNanos = OptionalLong.empty();
@@ -147,9 +147,11 @@ private volatile boolean unableToLoad;
         return overHeapLimit;
     }
 
-    boolean isUnableToLoad() { return unableToLoad; }
+    boolean isUnableToLoad() {
+        return unableToLoad;
+    }
 
-/** Returns whether the owner accepts writes, after waiting at most {@code timeout} for its takeover. */
+    /** Returns whether the owner accepts writes, after waiting at most {@code timeout} for its takeover. */
     boolean awaitTakeover(Duration timeout) {
         return takeoverEnd
                         .copy()
@@ -173,6 +175,7 @@ private volatile boolean unableToLoad;
         stopped = true;
         nodeTailLimit.removeDatabase(replica.getDatabaseId());
         stateShare.close();
+        subscribers.releaseAnnouncements();
         if (loop != null) {
             loop.stopLoop();
         }
@@ -186,10 +189,10 @@ private volatile boolean unableToLoad;
 
     private boolean tryTakeOver() {
         boolean isLoaded = false;
-try {
+        try {
             replica.confirmHead();
-isLoaded = true;
-unableToLoad = false;
+            isLoaded = true;
+            unableToLoad = false;
             markBlocked();
             LogHead head = replica.getFollower().appendFence(lease.epoch());
             if (head.epoch() == lease.epoch()) {
@@ -205,10 +208,12 @@ unableToLoad = false;
                     replica.getDatabaseId(),
                     lease.epoch(),
                     e.toString());
-            boolean isUnavailable = e instanceof StoreUnavailableException || (e instanceof WharfException failure && failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW);
-unableToLoad = isUnavailable && !isLoaded;
-if (!isUnavailable || !isLoaded) {
-// A damaged log or an outage of the data bucket affects any node, and must not cost this one its other leases.
+            boolean isUnavailable = e instanceof StoreUnavailableException
+                    || (e instanceof WharfException failure && failure.getSqlState() == SqlState.CANNOT_CONNECT_NOW);
+            unableToLoad = isUnavailable && !isLoaded;
+            if (!isUnavailable || !isLoaded) {
+                // A damaged log or an outage of the data bucket affects any node, and must not cost this one its other
+                // leases.
                 blockedSinceNanos = OptionalLong.empty();
             }
             overHeapLimit = replica.getFollower().isOverLimit();

@@ -209,7 +209,8 @@ public final class Owners {
     public boolean areWritesBlocked() {
         long delayNanos = membership.getWriteProbe().getLastWriteAgeNanos() - CommitLoop.SLOW_PUT_NANOS;
         return delayNanos > 0
-                && !hasStalledOwner() && (delayNanos > environment.options().heartbeatInterval().toNanos() || hasSlowOwner());
+                && !hasStalledOwner()
+                && (delayNanos > environment.options().heartbeatInterval().toNanos() || hasSlowOwner());
     }
 
     /** Returns the {@link CommitLoad} of each owned database that has one, by database id. */
@@ -237,12 +238,12 @@ public final class Owners {
     }
 
     /** Returns whether the takeover for the lease of {@code database} waits for an object that storage does not return. */
-boolean isUnableToLoad(DatabaseRecord database) {
-Owner owner = owners.get(database.id());
-return owner != null && owner.getLease().equals(database.lease()) && owner.isUnableToLoad();
-}
+    boolean isUnableToLoad(DatabaseRecord database) {
+        Owner owner = owners.get(database.id());
+        return owner != null && owner.getLease().equals(database.lease()) && owner.isUnableToLoad();
+    }
 
-/** Returns whether the commit loop for the lease of {@code database} has stopped. */
+    /** Returns whether the commit loop for the lease of {@code database} has stopped. */
     boolean hasEnded(DatabaseRecord database) {
         Owner owner = owners.get(database.id());
         return owner != null && owner.getLease().equals(database.lease()) && owner.hasEnded();

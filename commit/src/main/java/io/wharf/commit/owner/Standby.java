@@ -138,7 +138,8 @@ public final class Standby {
             }
         } catch (WharfException e) {
             LOG.warn("cannot load database {} as its standby: {}", database.name(), e.getMessage());
-releaseReplica(replica, e.getSqlState() == SqlState.CANNOT_CONNECT_NOW ? VERSION_CHECK_INTERVAL : RELOAD_DELAY);
+            releaseReplica(
+                    replica, e.getSqlState() == SqlState.CANNOT_CONNECT_NOW ? VERSION_CHECK_INTERVAL : RELOAD_DELAY);
         }
     }
 

@@ -69,6 +69,14 @@ public final class Subscribers {
         announcements.values().forEach(announcement -> announcement.removeConnection(connection));
     }
 
+    /** Stops waiting for the current subscribers, whose acknowledgements no longer arrive here. */
+    public void releaseAnnouncements() {
+        unawaitedConnections.addAll(connections);
+        announcements
+                .values()
+                .forEach(announcement -> announcement.acknowledged().complete(null));
+    }
+
     public void pushEntry(ByteString content) {
         if (!connections.isEmpty()) {
             ByteString payload = PushedEntry.newBuilder()

@@ -63,7 +63,9 @@ final class CacheWarmer implements AutoCloseable {
 
     /** Loads what the group last used, and then starts to record. After a timeout, it returns and continues in the background. */
     void warmCaches() {
-        awaitTask(CompletableFuture.runAsync(this::loadTables, saver), commits.isPlannedStart() ? PLANNED_WARMING_TIMEOUT : WARMING_TIMEOUT);
+        awaitTask(
+                CompletableFuture.runAsync(this::loadTables, saver),
+                commits.isPlannedStart() ? PLANNED_WARMING_TIMEOUT : WARMING_TIMEOUT);
         var _ = saver.scheduleWithFixedDelay(
                 FatalErrors.guardTask(this::saveUsage), SAVE_INTERVAL_SECONDS, SAVE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
