@@ -211,6 +211,19 @@ class SubscriptionTest {
     }
 
     @Test
+    void appliesCascadesOnlyAsThePublisherSendsThem() throws Exception {
+        executeOnBoth(
+                "CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+        TestCluster.executeSql(source, "INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1, 1), (2, 1)");
+        createSubscription("ALL TABLES");
+        awaitSameRows("TABLE children");
+        TestCluster.executeSql(
+                source,
+                "INSERT INTO parents VALUES (2); UPDATE children SET parent_id = 2 WHERE id = 2; DELETE FROM parents WHERE id = 1");
+        awaitSameRows("TABLE children");
+    }
+
+    @Test
     void stopsWithTheCauseOfAMismatchOrAGap() throws Exception {
         TestCluster.executeSql(source, "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (0)");
         assertThatThrownBy(() -> createSubscription("TABLE items"))

@@ -9,6 +9,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -18,11 +19,12 @@ final class ColumnReads {
 
     /** Returns whether {@code statement} uses the column in any version of the table. */
     static boolean readsColumn(BoundStatement statement, long tableId, int columnId) {
-        Plan plan = CommandQueries.findMainPlan(statement.command());
-        if (plan == null) {
-            // CLONE and RESTORE copy every column.
-            return true;
-        }
+        List<Plan> plans = CommandQueries.listPlans(statement.command());
+        // CLONE and RESTORE have no plan, and copy every column.
+        return plans.isEmpty() || plans.stream().anyMatch(plan -> readsColumn(statement, plan, tableId, columnId));
+    }
+
+    private static boolean readsColumn(BoundStatement statement, Plan plan, long tableId, int columnId) {
         Set<Long> scanIds = new HashSet<>(Set.of(tableId));
         statement.pastTables().stream()
                 .filter(past -> past.definition().id() == tableId)

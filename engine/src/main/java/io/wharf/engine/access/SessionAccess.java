@@ -159,7 +159,8 @@ public final class SessionAccess {
             }
         }
         if (user.isSuperuser()
-                && (statement.viewSourceIds().isEmpty() || CommandQueries.findMainPlan(statement.command()) == null)) {
+                && (statement.viewSourceIds().isEmpty()
+                        || CommandQueries.listPlans(statement.command()).isEmpty())) {
             return;
         }
         boolean hasNewRoles = !user.hasOnlyRolesOf(snapshotPrincipal);

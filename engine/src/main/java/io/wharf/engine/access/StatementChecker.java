@@ -55,7 +55,7 @@ final class StatementChecker {
             return;
         }
         Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(statement.command());
-        Write write = CommandQueries.findWrite(statement.command());
+        List<Write> writes = CommandQueries.listWrites(statement.command());
         if (schemaChange != null) {
             for (SchemaChange change : schemaChange.changes()) {
                 // As in PostgreSQL, the right to drop an object includes its dependents.
@@ -66,8 +66,8 @@ final class StatementChecker {
                     checkChange(change, schemaChange.commandTag());
                 }
             }
-        } else if (write != null) {
-            checkWrite(write, statement);
+        } else if (!writes.isEmpty()) {
+            writes.forEach(write -> checkWrite(write, statement));
         } else if (statement.command() instanceof Command.LockingQuery query) {
             for (TableDefinition table : query.tables()) {
                 requireSchemaUsage(table);

@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -250,8 +249,7 @@ final class CommandExecutor {
     private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(getCommandName(plan.getCommand()));
-        Optional.ofNullable(CommandQueries.findWrite(plan.getCommand()))
-                .ifPresent(session.getAccess()::separateGenerators);
+        CommandQueries.listWrites(plan.getCommand()).forEach(session.getAccess()::separateGenerators);
         Transaction transaction = session.transactions.getTransaction();
         WriteReservation reservation = session.services.admission().createReservation();
         WriteStatement statement;
@@ -378,6 +376,7 @@ final class CommandExecutor {
     private static String getCommandName(Command command) {
         return switch (command) {
             case Write write -> write.kind().name();
+            case Command.CompoundWrite _ -> "a write in WITH";
             case Command.ChangeSchema change -> change.commandTag();
             case Command.Explain explain -> getCommandName(explain.command());
             case Command.CloneTable clone -> clone.change().commandTag();

@@ -308,6 +308,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
     }
 
     @Override
+    public boolean isReplica() {
+        return getSettingValues().getValue("session_replication_role").equals("replica");
+    }
+
+    @Override
     public void reportProgress(long rowCount) {
         changedRowCount = rowCount;
     }

@@ -162,7 +162,7 @@ public final class Settings {
                 "session_replication_role",
                 "origin",
                 acceptOneOf("origin", "replica", "local"),
-                "No effect: there are no triggers, rules or foreign keys.");
+                "With replica, foreign keys run no actions and are checked at the commit.");
     }
 
     private Settings() {}

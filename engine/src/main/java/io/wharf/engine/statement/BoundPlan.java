@@ -60,8 +60,7 @@ public final class BoundPlan {
 
     private long computeSizeBytes() {
         long sizeBytes = Stream.concat(
-                        Stream.ofNullable(CommandQueries.findMainPlan(bound.command())),
-                        bound.definitionPlans().stream())
+                        CommandQueries.listPlans(bound.command()).stream(), bound.definitionPlans().stream())
                 .mapToLong(PlanSizes::estimateSizeBytes)
                 .sum();
         // A point write also has plans for its source, its matched rows and its unmatched rows.

@@ -26,12 +26,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the engine derives from a command's plan, each part on first use. Thread-safe. */
 public final class CommandQueries {
 
     private final Command command;
+    private final List<CommandQueries> stepQueries;
     private final List<Plan> definitionPlans;
     private final Supplier<PreparedQuery> mainQuery;
     private final Supplier<Optional<PointWrite>> pointWrite;
@@ -43,6 +45,11 @@ public final class CommandQueries {
     CommandQueries(Command command, List<SqlType> parameterTypes, List<Plan> definitionPlans, QueryExecutor executor) {
         this.definitionPlans = definitionPlans;
         this.command = command;
+        this.stepQueries = command instanceof Command.CompoundWrite compound
+                ? compound.steps().stream()
+                        .map(step -> new CommandQueries(step.command(), parameterTypes, definitionPlans, executor))
+                        .toList()
+                : List.of();
         this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
         this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config")));
         this.readsStatementTime = Suppliers.memoize(() -> callsFunction(Set.of("statement_timestamp")));
@@ -51,7 +58,23 @@ public final class CommandQueries {
                 : Optional.empty());
     }
 
-    /** Returns the write that {@code command} runs, or null if it has none. */
+    public static List<Write> listWrites(Command command) {
+        return command instanceof Command.CompoundWrite compound
+                ? compound.steps().stream()
+                        .flatMap(step -> Stream.ofNullable(findWrite(step.command())))
+                        .toList()
+                : Optional.ofNullable(findWrite(command)).map(List::of).orElse(List.of());
+    }
+
+    public static List<Plan> listPlans(Command command) {
+        return command instanceof Command.CompoundWrite compound
+                ? compound.steps().stream()
+                        .map(Command.CompoundWrite.Step::getPlan)
+                        .toList()
+                : Stream.ofNullable(findMainPlan(command)).toList();
+    }
+
+    /** Returns the write that {@code command} runs, or null if it has none or is a compound write. */
     public static @Nullable Write findWrite(Command command) {
         return switch (command) {
             case Write write -> write;
@@ -64,6 +87,7 @@ public final class CommandQueries {
             case AccessEdit _,
                     Command.Query _,
                     Command.LockingQuery _,
+                    Command.CompoundWrite _,
                     Command.ChangeSchema _,
                     Command.CloneTable _,
                     Command.CopyTo _,
@@ -84,6 +108,7 @@ public final class CommandQueries {
             case AccessEdit _,
                     Command.Query _,
                     Command.LockingQuery _,
+                    Command.CompoundWrite _,
                     Write _,
                     Command.CopyFrom _,
                     Command.CopyTo _,
@@ -93,7 +118,7 @@ public final class CommandQueries {
         };
     }
 
-    /** Returns the plan that {@code command} executes, or null if it has none. */
+    /** Returns the plan that {@code command} executes, or null if it has none or is a compound write. */
     public static @Nullable Plan findMainPlan(Command command) {
         return switch (command) {
             case Command.Query query -> query.plan();
@@ -134,10 +159,7 @@ public final class CommandQueries {
     /** Throws the error of a constant expression that fails. A success holds for every session. */
     public void checkConstants(SessionContext session) {
         if (!constantsAreChecked) {
-            Plan plan = findMainPlan(command);
-            if (plan != null) {
-                ConstantChecker.checkPlan(plan, definitionPlans, session);
-            }
+            listPlans(command).forEach(plan -> ConstantChecker.checkPlan(plan, definitionPlans, session));
             constantsAreChecked = true;
         }
     }
@@ -152,12 +174,14 @@ public final class CommandQueries {
 
     private List<Expression.Cast> listParameterCasts() {
         List<Expression.Cast> casts = new ArrayList<>();
-        var _ = Plans.rewriteExpressions(Objects.requireNonNull(findMainPlan(command)), expression -> {
-            if (expression instanceof Expression.Cast cast && cast.operand() instanceof Expression.Parameter) {
-                casts.add(cast);
-            }
-            return expression;
-        });
+        for (Plan plan : listPlans(command)) {
+            var _ = Plans.rewriteExpressions(plan, expression -> {
+                if (expression instanceof Expression.Cast cast && cast.operand() instanceof Expression.Parameter) {
+                    casts.add(cast);
+                }
+                return expression;
+            });
+        }
         return casts;
     }
 
@@ -175,19 +199,22 @@ public final class CommandQueries {
     }
 
     public static boolean callsFunction(Command command, Set<String> names) {
-        Plan plan = findMainPlan(command);
         Predicate<Expression> isCall = part -> part instanceof Expression.Call call
                 && names.contains(call.function().name());
-        return plan != null
-                && Plans.containsNode(
+        return listPlans(command).stream()
+                .anyMatch(plan -> Plans.containsNode(
                         plan,
                         node -> Plans.getExpressions(node).stream()
-                                .anyMatch(expression -> Expressions.anyMatch(expression, isCall)));
+                                .anyMatch(expression -> Expressions.anyMatch(expression, isCall))));
     }
 
     /** Returns the prepared form of {@link #findMainPlan}. */
     public PreparedQuery getMainQuery() {
         return mainQuery.get();
+    }
+
+    public CommandQueries getStepQueries(int stepIndex) {
+        return stepQueries.get(stepIndex);
     }
 
     public Optional<PointWrite> findPointWrite() {
@@ -199,6 +226,7 @@ public final class CommandQueries {
         return switch (command) {
             case Command.Query query -> query.columns();
             case Command.LockingQuery query -> query.columns();
+            case Command.CompoundWrite _ -> stepQueries.getLast().getResultColumns();
             case Write write -> write.returning().isEmpty() ? null : write.returning();
             case Command.Explain explain ->
                 List.of(new ResultColumn("QUERY PLAN", explain.asJson() ? SqlType.JSON : SqlType.TEXT));

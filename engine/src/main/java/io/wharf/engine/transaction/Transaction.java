@@ -383,7 +383,8 @@ public final class Transaction {
                 log.accountStatement(statement.getPlan(), statement.getScope(), statement.estimateBatchBytes());
             }
             hasBulkWrite |= !statement.isSmall()
-                    && CommandQueries.findWrite(statement.getPlan().getCommand()) != null;
+                    && !CommandQueries.listWrites(statement.getPlan().getCommand())
+                            .isEmpty();
             pinIsReferenced |= workspace == null || log.isEnabled() || !statement.isSmall();
             workspace = changed;
         } catch (WharfException e) {
@@ -436,13 +437,13 @@ public final class Transaction {
 
     /** Error 23505 tells the client about a row, and a rollback to a savepoint discards the write that would validate it. */
     private void recordDuplicateKeyRead(WriteStatement statement, WharfException error) {
-        Write write = CommandQueries.findWrite(statement.getPlan().getCommand());
-        if (write != null
-                && pin != null
+        if (pin != null
                 && error.getSqlState() == SqlState.UNIQUE_VIOLATION
                 && isolationLevel == IsolationLevel.SERIALIZABLE) {
-            firstReadVersions.computeIfAbsent(
-                    write.table().id(), tableId -> TableVersion.findVersion(getBase(), tableId));
+            for (Write write : CommandQueries.listWrites(statement.getPlan().getCommand())) {
+                firstReadVersions.computeIfAbsent(
+                        write.table().id(), tableId -> TableVersion.findVersion(getBase(), tableId));
+            }
         }
     }
 

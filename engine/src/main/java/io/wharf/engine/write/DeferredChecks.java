@@ -46,7 +46,8 @@ public final class DeferredChecks {
     public void attachStatement(WriteStatement statement) {
         Modes statementModes = modes;
         statement.setDeferral((reference, checker) -> {
-            boolean isDeferred = statementModes.isDeferred(reference);
+            boolean isDeferred =
+                    statementModes.isDeferred(reference) || checker.scope().isReplica();
             if (isDeferred) {
                 checkersByKey.put(new KeyId(reference), checker);
             }

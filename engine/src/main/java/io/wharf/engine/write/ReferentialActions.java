@@ -39,7 +39,9 @@ final class ReferentialActions {
             for (AppliedWrite applied = firstWrite; applied != null; applied = pendingWrites.poll()) {
                 long tableId = applied.write.table().id();
                 for (TableReference reference : applied.after.getCatalog().listReferences(tableId)) {
-                    if (reference.key().isEnforced() && reference.parent().id() == tableId) {
+                    if (reference.key().isEnforced()
+                            && reference.parent().id() == tableId
+                            && !checker.scope().isReplica()) {
                         runReferenceActions(reference, applied);
                     }
                 }

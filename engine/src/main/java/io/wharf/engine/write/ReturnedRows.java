@@ -20,11 +20,20 @@ public final class ReturnedRows {
     /** {@code batches} have the returned columns and then the key columns. */
     private record Part(List<RowBatch> batches, Supplier<RowIndex> index, BitSet removedRows) {}
 
-    private final Write write;
+    private final int columnCount;
+    private final List<SqlType> keyTypes;
     private final List<Part> parts = new ArrayList<>(0);
 
     ReturnedRows(Write write, List<RowBatch> batches) {
-        this.write = write;
+        this(
+                write.returning().size(),
+                batches.isEmpty() ? List.of() : write.table().getPrimaryKeyTypes(),
+                batches);
+    }
+
+    ReturnedRows(int columnCount, List<SqlType> keyTypes, List<RowBatch> batches) {
+        this.columnCount = columnCount;
+        this.keyTypes = keyTypes;
         if (!batches.isEmpty()) {
             parts.add(new Part(batches, Suppliers.memoize(() -> createIndex(batches)), new BitSet()));
         }
@@ -41,10 +50,7 @@ public final class ReturnedRows {
                 IntFunction<ColumnVector> columns =
                         new BatchList(part.batches).selectRows(rows.stream().toArray());
                 oldRows.add(new RowBatch(
-                        IntStream.range(0, write.returning().size())
-                                .mapToObj(columns)
-                                .toList(),
-                        rows.cardinality()));
+                        IntStream.range(0, columnCount).mapToObj(columns).toList(), rows.cardinality()));
             }
         }
         parts.addAll(replacement.parts);
@@ -59,7 +65,7 @@ public final class ReturnedRows {
                 int firstRow = endRow;
                 endRow += batch.rowCount();
                 rows.add(KeySets.filterRows(
-                        batch.selectColumns(listIndexes(0, write.returning().size())),
+                        batch.selectColumns(listIndexes(0, columnCount)),
                         row -> !part.removedRows.get(firstRow + row)));
             }
         }
@@ -67,10 +73,10 @@ public final class ReturnedRows {
     }
 
     private RowIndex createIndex(List<RowBatch> batches) {
-        List<SqlType> types = write.table().getPrimaryKeyTypes();
-        List<Integer> indexes = listIndexes(write.returning().size(), types.size());
+
+        List<Integer> indexes = listIndexes(columnCount, keyTypes.size());
         return new RowIndex(RowBatch.concatenate(
-                types,
+                keyTypes,
                 batches.stream().map(batch -> batch.selectColumns(indexes)).toList()));
     }
 

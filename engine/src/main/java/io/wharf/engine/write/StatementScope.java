@@ -45,6 +45,11 @@ public interface StatementScope {
         getCancellation().throwIfCancelled();
     }
 
+    /** Returns whether the session replays changes that already include those of foreign key actions, in any order of tables. */
+    default boolean isReplica() {
+        return false;
+    }
+
     /** Publishes the number of rows that the statement has changed so far. */
     void reportProgress(long rowCount);
 }

@@ -259,6 +259,12 @@ public final class WriteStatement {
 
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
     Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
+        if (plan.getCommand() instanceof Command.CompoundWrite compound) {
+            CompoundRun run = new CompoundRun(scope, reservation, workspace);
+            setOutcome(run.runSteps(compound, plan.getQueries(), new ReferenceChecker(executor, scope)));
+            checkReferences(workspace, run.getWorkspace());
+            return run.getWorkspace();
+        }
         Write write = CommandQueries.findWrite(plan.getCommand());
         ChangedKeys changedKeys = write == null ? null : ChangedKeys.createIfNeeded(write, workspace.getSnapshot());
         Workspace changed = runCommand(workspace, changes, changedKeys);

@@ -38,7 +38,9 @@ final class LocalSession implements SessionClient, AutoCloseable {
             "search_path",
             "pg_catalog",
             "role",
-            "none");
+            "none",
+            "session_replication_role",
+            "replica");
 
     private final SqlSession session;
     private final Map<TableName, String> ownerNames = new HashMap<>();

@@ -57,5 +57,7 @@ public record QuerySyntax(
 
     public record WithClause(boolean recursive, List<NamedQuery> queries) {}
 
-    public record NamedQuery(Identifier name, List<Identifier> columnNames, boolean materialized, QuerySyntax query) {}
+    /** {@code query} is a query or a write. */
+    public record NamedQuery(
+            Identifier name, List<Identifier> columnNames, boolean materialized, StatementSyntax query) {}
 }

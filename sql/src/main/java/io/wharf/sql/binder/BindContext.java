@@ -44,7 +44,7 @@ final class BindContext {
     private final PastTables pastTables;
     private final Coercions coercions = new Coercions(this);
     private final ColumnUses columnUses = new ColumnUses();
-    private boolean hasUnreadRestrictedTarget;
+    private final Set<Integer> unreadTargetOffsets = new HashSet<>(0);
     private boolean isDefinitionOnly;
     private final TextForms textForms = new TextForms();
     private final TrailingSpaces trailingSpaces = new TrailingSpaces();
@@ -116,13 +116,9 @@ final class BindContext {
         return columnUses;
     }
 
-    /** Records that a write under row security names no column of its target, so that the policies for SELECT do not apply. */
-    void markRestrictedTargetAsUnread() {
-        hasUnreadRestrictedTarget = true;
-    }
-
-    boolean hasUnreadRestrictedTarget() {
-        return hasUnreadRestrictedTarget;
+    /** Returns the mutable set of the source offsets of the write targets that have row security, and of which no column is read. Their policies for SELECT do not apply. */
+    Set<Integer> getUnreadTargetOffsets() {
+        return unreadTargetOffsets;
     }
 
     PastTables getPastTables() {

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -27,9 +28,13 @@ public final class Binder {
             SchemaHistory history) {
         BindContext context = new BindContext(environment, statement.source(), parameterTypes, history);
         Command command = bindCommand(context, statement.syntax());
-        if (context.hasUnreadRestrictedTarget()) {
+        if (command instanceof Command.Explain explain && explain.command() instanceof Command.CompoundWrite) {
+            throw WharfException.createUnsupported("EXPLAIN with a data-modifying statement in WITH");
+        }
+        Set<Integer> unreadTargetOffsets = context.getUnreadTargetOffsets();
+        if (!unreadTargetOffsets.isEmpty()) {
             context = new BindContext(environment, statement.source(), parameterTypes, history);
-            context.markRestrictedTargetAsUnread();
+            context.getUnreadTargetOffsets().addAll(unreadTargetOffsets);
             command = bindCommand(context, statement.syntax());
         }
         List<SqlType> resolvedTypes = context.getParameters().getResolvedTypes();
@@ -78,6 +83,24 @@ public final class Binder {
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {
         return switch (syntax) {
+            case QuerySyntax query
+            when CommonTables.hasWrites(query.with()) ->
+                CommonTables.bindCompoundWrite(
+                        context,
+                        query.with(),
+                        scope -> bindQuery(
+                                context,
+                                new QuerySyntax(null, query.body(), query.orderBy(), query.limit(), query.skip()),
+                                scope));
+            case WriteSyntax write
+            when CommonTables.hasWrites(write.with()) ->
+                CommonTables.bindCompoundWrite(
+                        context,
+                        write.with(),
+                        scope -> WriteBinder.bindWrite(
+                                context,
+                                new WriteSyntax(null, write.target(), write.operation(), write.returning()),
+                                scope));
             case QuerySyntax query -> bindQuery(context, query);
             case StatementSyntax.LockingQuery query -> RowLockBinder.bindLockingQuery(context, query);
             case WriteSyntax write -> WriteBinder.bindWrite(context, write);
@@ -127,9 +150,13 @@ public final class Binder {
 
     /** Binds a query whose rows are sent to the client. */
     static Command.Query bindQuery(BindContext context, QuerySyntax query) {
+        return bindQuery(context, query, Scope.EMPTY);
+    }
+
+    private static Command.Query bindQuery(BindContext context, QuerySyntax query, Scope outer) {
         CatalogCalls calls = new CatalogCalls(new ExpressionBinder(context, Scope.EMPTY, Clause.of("SELECT")));
         BoundQuery bound = calls.convertArraysToResults(
-                QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), Scope.EMPTY));
+                QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), outer));
         List<Expression> outputs = bound.outputs().stream()
                 .map(output -> calls.convertToResult(output, !query.orderBy().isEmpty()))
                 .toList();

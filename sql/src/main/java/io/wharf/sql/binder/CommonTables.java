@@ -6,16 +6,23 @@ import io.wharf.data.CastContext;
 import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QuerySyntax;
+import io.wharf.sql.ast.WriteSyntax;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +38,8 @@ final class CommonTables {
         private boolean started;
         private boolean bound;
         private int referenceCount;
+        /** Whether a step of a compound write computes the rows. */
+        private boolean isStep;
 
         private Entry(int id, QuerySyntax.NamedQuery syntax) {
             this.id = id;
@@ -55,13 +64,21 @@ final class CommonTables {
                         "recursive query \"" + syntax.name().name()
                                 + "\" does not have the form non-recursive-term UNION [ALL] recursive-term");
             }
-            referenceCount++;
+            if (isStep && columnNames.isEmpty()) {
+                throw new WharfException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "WITH query \"" + syntax.name().name() + "\" does not have a RETURNING clause");
+            }
+            referenceCount += isStep ? 0 : 1;
+            List<Symbol> columns = context.createDerivedSymbols(
+                    query.getOutputTypes(), List.of(Field.referenceSymbols(query.outputs())));
             return BoundQuery.of(
-                    new Plan.CommonTableScan(
-                            id,
-                            context.createDerivedSymbols(
-                                    query.getOutputTypes(), List.of(Field.referenceSymbols(query.outputs())))),
+                    isStep ? new Plan.InputRelation(getStepName(), columns) : new Plan.CommonTableScan(id, columns),
                     columnNames);
+        }
+
+        private String getStepName() {
+            return "WITH " + syntax.name().name();
         }
 
         private void define(Plan plan, List<String> names) {
@@ -78,14 +95,113 @@ final class CommonTables {
 
     private final Scope scope;
     private @Nullable Entry currentEntry;
+    /** Null unless the clause may have writes. */
+    private final @Nullable Map<Entry, Write> writes;
 
     CommonTables(BindContext context, QuerySyntax.@Nullable WithClause with, Scope outer) {
+        this(context, with, outer, null);
+    }
+
+    private CommonTables(
+            BindContext context,
+            QuerySyntax.@Nullable WithClause with,
+            Scope outer,
+            @Nullable Map<Entry, Write> writes) {
+        this.writes = writes;
         this.context = context;
         this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null, outer.mergeAction());
         if (with != null) {
             bindEntries(with);
             with.queries().forEach(_ -> context.leaveNode());
         }
+    }
+
+    static boolean hasWrites(QuerySyntax.@Nullable WithClause with) {
+        return with != null && with.queries().stream().anyMatch(table -> table.query() instanceof WriteSyntax);
+    }
+
+    /** Binds a statement whose clause {@code with} has writes. {@code mainBinder} binds the rest of it. */
+    static Command bindCompoundWrite(
+            BindContext context, QuerySyntax.@Nullable WithClause with, Function<Scope, Command> mainBinder) {
+        CommonTables tables = new CommonTables(context, with, Scope.EMPTY, new HashMap<>());
+        return tables.createSteps(mainBinder.apply(tables.scope));
+    }
+
+    /** Each step computes the tables that it reads, unless two computations could differ. Such a table is a step of its own. */
+    private Command createSteps(Command main) {
+        List<Command.CompoundWrite.Step> steps = new ArrayList<>();
+        for (Entry entry : boundEntries) {
+            Plan query = Objects.requireNonNull(entry.query);
+            Write write = Objects.requireNonNull(writes).get(entry);
+            if (write != null) {
+                steps.add(new Command.CompoundWrite.Step(
+                        entry.getStepName(), write.withChanges(attachToStep(write.changes()))));
+            } else if (entry.referenceCount > 1) {
+                Plan rows =
+                        attachToStep(new Plan.CommonTableScan(entry.id, context.createSymbols(query.getOutputTypes())));
+                if (Plans.isVolatile(rows) || !Determinism.isRepeatable(rows)) {
+                    steps.add(new Command.CompoundWrite.Step(entry.getStepName(), new Command.Query(rows, List.of())));
+                    entry.isStep = true;
+                }
+            }
+        }
+        steps.add(new Command.CompoundWrite.Step(
+                "",
+                main instanceof Command.Query query
+                        ? new Command.Query(attachToStep(query.plan()), query.columns())
+                        : ((Write) main).withChanges(attachToStep(((Write) main).changes()))));
+        return new Command.CompoundWrite(List.copyOf(steps));
+    }
+
+    private Plan attachToStep(Plan plan) {
+        List<Plan> readers = new ArrayList<>(List.of(plan));
+        List<Entry> usedEntries = new ArrayList<>();
+        for (Entry entry : boundEntries.reversed()) {
+            if (!entry.isStep && readers.stream().anyMatch(reader -> readsTable(reader, entry))) {
+                readers.add(Objects.requireNonNull(entry.query));
+                usedEntries.addFirst(entry);
+            }
+        }
+        return Plans.rewrite(
+                attachTables(plan, usedEntries),
+                node -> boundEntries.stream()
+                        .filter(entry ->
+                                entry.isStep && node instanceof Plan.CommonTableScan scan && scan.id() == entry.id)
+                        .<Plan>map(entry -> new Plan.InputRelation(entry.getStepName(), node.outputs()))
+                        .findAny()
+                        .orElse(node));
+    }
+
+    private static boolean readsTable(Plan plan, Entry entry) {
+        return Plans.containsNode(plan, node -> node instanceof Plan.CommonTableScan scan && scan.id() == entry.id);
+    }
+
+    private BoundQuery bindWrite(Entry entry, WriteSyntax syntax) {
+        if (writes == null) {
+            throw new WharfException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "WITH clause containing a data-modifying statement must be at the top level");
+        }
+        Write write = WriteBinder.bindWrite(context, syntax, scope);
+        writes.put(entry, write);
+        entry.isStep = true;
+        List<Symbol> outputs = write.changes().outputs();
+        return new BoundQuery(
+                write.changes(),
+                write.returning().stream().map(ResultColumn::name).toList(),
+                Field.referenceSymbols(
+                        outputs.subList(outputs.size() - write.returning().size(), outputs.size())));
+    }
+
+    private BoundQuery bindDefinition(Entry entry, QuerySyntax definition, boolean mayRecurse) {
+        return mayRecurse
+                        && definition.orderBy().isEmpty()
+                        && definition.limit() == null
+                        && definition.skip() == null
+                        && definition.body() instanceof QuerySyntax.Combination union
+                        && union.operator() == Plan.SetOperator.UNION
+                ? bindRecursiveQuery(entry, union)
+                : QueryBinder.bindQuery(context, definition, scope);
     }
 
     /** Returns the scope in which the tables are visible. */
@@ -122,15 +238,9 @@ final class CommonTables {
         Entry referencingEntry = currentEntry;
         currentEntry = entry;
         entry.started = true;
-        QuerySyntax definition = entry.syntax.query();
-        BoundQuery query = mayRecurse
-                        && definition.orderBy().isEmpty()
-                        && definition.limit() == null
-                        && definition.skip() == null
-                        && definition.body() instanceof QuerySyntax.Combination union
-                        && union.operator() == Plan.SetOperator.UNION
-                ? bindRecursiveQuery(entry, union)
-                : QueryBinder.bindQuery(context, definition, scope);
+        BoundQuery query = entry.syntax.query() instanceof WriteSyntax write
+                ? bindWrite(entry, write)
+                : bindDefinition(entry, (QuerySyntax) entry.syntax.query(), mayRecurse);
         entry.define(query.toPlan(context), query.names());
         entry.bound = true;
         boundEntries.add(entry);
@@ -139,7 +249,7 @@ final class CommonTables {
 
     /** A recursive table's plan must be a union, so each term gets the tables of a nested WITH. */
     private BoundQuery bindRecursiveQuery(Entry entry, QuerySyntax.Combination union) {
-        CommonTables nested = new CommonTables(context, entry.syntax.query().with(), scope);
+        CommonTables nested = new CommonTables(context, ((QuerySyntax) entry.syntax.query()).with(), scope);
         BoundQuery query = bindRecursiveUnion(entry, union, nested.scope);
         Plan plan = query.toPlan(context);
         if (entry.recursive
@@ -174,9 +284,7 @@ final class CommonTables {
     }
 
     private static void rejectReference(Entry entry, @Nullable Plan plan, String constructName) {
-        if (plan != null
-                && Plans.containsNode(
-                        plan, node -> node instanceof Plan.CommonTableScan scan && scan.id() == entry.id)) {
+        if (plan != null && readsTable(plan, entry)) {
             throw new WharfException(
                     SqlState.INVALID_RECURSION,
                     "recursive reference to query \"" + entry.syntax.name().name() + "\" must not appear within "
@@ -222,9 +330,13 @@ final class CommonTables {
 
     /** Returns {@code plan} with the tables that are used once inlined, below a node that defines the others. */
     Plan attachTo(Plan plan) {
+        return attachTables(plan, boundEntries);
+    }
+
+    private static Plan attachTables(Plan plan, List<Entry> entries) {
         Map<Integer, Plan> inlined = new HashMap<>();
         List<Plan.CommonTable> tables = new ArrayList<>();
-        for (Entry entry : boundEntries) {
+        for (Entry entry : entries) {
             Plan query = inlineTables(Objects.requireNonNull(entry.query), inlined);
             if (entry.referenceCount == 1
                     && !entry.recursive

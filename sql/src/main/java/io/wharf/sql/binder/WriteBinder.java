@@ -45,15 +45,19 @@ final class WriteBinder {
     private WriteBinder() {}
 
     static Write bindWrite(BindContext context, WriteSyntax syntax) {
+        return bindWrite(context, syntax, Scope.EMPTY);
+    }
+
+    static Write bindWrite(BindContext context, WriteSyntax syntax, Scope outer) {
         context.recordAbsentRows();
-        CommonTables commonTables = new CommonTables(context, syntax.with(), Scope.EMPTY);
+        CommonTables commonTables = new CommonTables(context, syntax.with(), outer);
         Scope scope = commonTables.getScope();
         WriteTarget target = new WriteTarget(
                         context,
                         context.getRelations()
                                 .resolveWrittenTable(syntax.target().name()),
                         syntax.target().alias())
-                .applyRowSecurity();
+                .applyRowSecurity(syntax.target().name());
         Operation operation = switch (syntax.operation()) {
             case WriteSyntax.Insert insert ->
                 new InsertBinder(context, target, scope).bindInsert(insert, syntax.returning());
@@ -70,12 +74,13 @@ final class WriteBinder {
                         true,
                         syntax.returning());
         };
-        recordUnreadTarget(context, target, syntax.operation());
+        recordUnreadTarget(context, target, syntax);
         return createWrite(context, target, operation, commonTables::attachTo);
     }
 
     /** MERGE, and ON CONFLICT with a target, always count as reads. */
-    private static void recordUnreadTarget(BindContext context, WriteTarget target, WriteSyntax.Operation operation) {
+    private static void recordUnreadTarget(BindContext context, WriteTarget target, WriteSyntax syntax) {
+        WriteSyntax.Operation operation = syntax.operation();
         if (target.getPolicies().isRestricted()
                 && !target.isRead()
                 && !(operation instanceof WriteSyntax.Merge)
@@ -83,7 +88,7 @@ final class WriteBinder {
                         && insert.onConflict() != null
                         && (!insert.onConflict().keys().isEmpty()
                                 || insert.onConflict().constraintName() != null))) {
-            context.markRestrictedTargetAsUnread();
+            context.getUnreadTargetOffsets().add(syntax.target().name().offset());
         }
     }
 
@@ -97,10 +102,11 @@ final class WriteBinder {
         context.recordAbsentRows();
         TableDefinition table =
                 context.getRelations().resolveWrittenTable(syntax.target().name());
-        WriteTarget target = new WriteTarget(context, table, syntax.target().alias()).applyRowSecurity();
+        WriteTarget target = new WriteTarget(context, table, syntax.target().alias())
+                .applyRowSecurity(syntax.target().name());
         Operation operation = new InsertBinder(context, target, Scope.EMPTY)
                 .bindTemplate((WriteSyntax.Insert) syntax.operation(), syntax.returning());
-        recordUnreadTarget(context, target, syntax.operation());
+        recordUnreadTarget(context, target, syntax);
         return createWrite(context, target, operation, plan -> plan);
     }
 

@@ -10,6 +10,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.ast.WriteSyntax;
@@ -55,6 +56,7 @@ final class WriteTarget {
 
     private final List<Expression> namedValues = new ArrayList<>();
     private TablePolicies policies;
+    private boolean isKnownUnread;
     private Function<List<Expression>, Expression> newRowTest = _ -> Expressions.TRUE;
 
     /** Row security applies only after {@link #applyRowSecurity}, and so not to the writes that DDL and constraints cause. */
@@ -69,8 +71,14 @@ final class WriteTarget {
         return table;
     }
 
-    /** Makes this the target of a user's statement, and returns it. */
+    /** As {@link #applyRowSecurity(QualifiedName)}, for a statement that reads no column. */
     WriteTarget applyRowSecurity() {
+        return applyRowSecurity(new QualifiedName(List.of(table.name()), BindContext.NO_OFFSET));
+    }
+
+    /** Makes this the target of a user's statement, which has it as {@code name}, and returns it. */
+    WriteTarget applyRowSecurity(QualifiedName name) {
+        isKnownUnread = context.getUnreadTargetOffsets().contains(name.offset());
         policies = new TablePolicies(context, table);
         return this;
     }
@@ -81,7 +89,7 @@ final class WriteTarget {
 
     /** Returns the commands whose policies apply to a row that {@code command} changes. */
     List<Privilege> listPolicyCommands(Privilege command) {
-        return context.hasUnreadRestrictedTarget() ? List.of(command) : List.of(command, Privilege.SELECT);
+        return isKnownUnread ? List.of(command) : List.of(command, Privilege.SELECT);
     }
 
     /** Sets the row security of new rows. {@code test} returns an expression that is true unless it raises an error. */

@@ -13,6 +13,7 @@ public sealed interface Command
         permits AccessEdit,
                 Command.Query,
                 Command.LockingQuery,
+                Command.CompoundWrite,
                 Write,
                 Command.ChangeSchema,
                 Command.CreateTableAs,
@@ -56,6 +57,22 @@ public sealed interface Command
     }
 
     record CopyTo(Query query, CopyOptions options) implements Command {}
+
+    /**
+     * A statement with writes in WITH. Its steps are writes and queries that all read one snapshot, and the last yields its result.
+     * Later steps read the rows of a step as the input relation with its name.
+     */
+    record CompoundWrite(List<Step> steps) implements Command {
+        public record Step(String name, Command command) {
+            public Plan getPlan() {
+                return command instanceof Write write ? write.changes() : ((Query) command).plan();
+            }
+        }
+
+        public Command getMainCommand() {
+            return steps.getLast().command();
+        }
+    }
 
     record Explain(Command command, boolean analyze, boolean asJson) implements Command {}
 

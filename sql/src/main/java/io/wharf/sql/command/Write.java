@@ -45,6 +45,12 @@ public record Write(
                 inheritedColumnIndexes);
     }
 
+    /** Returns this write without {@code replacesKeys}, so that the writer checks each new key. */
+    public Write withKeyChecks() {
+        return new Write(
+                kind, table, changes, repeatPolicy, returning, keys, false, arbiterNames, inheritedColumnIndexes);
+    }
+
     public enum Kind {
         INSERT,
         UPDATE,

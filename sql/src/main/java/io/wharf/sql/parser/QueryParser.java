@@ -119,8 +119,7 @@ final class QueryParser {
         tokens.expect("as");
         boolean materialized = !tokens.accept("not", "materialized") && tokens.accept("materialized");
         tokens.expect("(");
-        tokens.rejectFeature("a data-modifying statement in WITH", "insert", "update", "delete", "merge");
-        QuerySyntax query = parseQuery();
+        StatementSyntax query = tokens.parseNested(new WriteParser(tokens, this)::parseWriteOrQuery);
         tokens.expect(")");
         tokens.rejectFeature("SEARCH or CYCLE in WITH", "search", "cycle");
         return new QuerySyntax.NamedQuery(name, columnNames, materialized, query);

@@ -56,7 +56,7 @@ class RefusalTest {
             SELECT a AS x, a AS y FROM t GROUP BY x, ROLLUP (y) | two output names
             SELECT ARRAY[[1]] | multidimensional
             SELECT * FROM other.public.t | cross-database
-            WITH d AS (DELETE FROM t RETURNING a) SELECT 1 | data-modifying
+            SELECT (WITH d AS (DELETE FROM t RETURNING a) SELECT 1) | data-modifying
             COPY t FROM 'rows.csv' | file
             """)
     void unsupportedFeatureIsNamed(String sql, String feature) {

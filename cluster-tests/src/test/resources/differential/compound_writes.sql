@@ -1,0 +1,32 @@
+CREATE TABLE t (id int PRIMARY KEY, v int, c char(3) DEFAULT 'a');
+INSERT INTO t SELECT i, i FROM generate_series(1, 20 + :bulk_rows) i;
+CREATE TABLE archive (id int, v int, c char(3));
+CREATE TABLE lines (id int REFERENCES t ON DELETE CASCADE, n serial);
+
+WITH u AS (INSERT INTO t VALUES (1, 5), (-1, 6) ON CONFLICT (id) DO UPDATE SET v = excluded.v RETURNING id) SELECT count(*) FROM u;
+WITH moved AS (DELETE FROM t WHERE id > 15 RETURNING *) INSERT INTO archive TABLE moved;
+WITH u AS (UPDATE t SET v = v * 2 WHERE id < 3 RETURNING id, v, c) SELECT u.*, t.v FROM u JOIN t USING (id) ORDER BY 1 DESC LIMIT 2;
+WITH unused AS (UPDATE t SET v = 0 WHERE id = 3) SELECT 1 WHERE false;
+WITH source (id) AS (VALUES (4), (-4)), u AS (UPDATE t SET v = 0 FROM source s WHERE t.id = s.id RETURNING t.id) INSERT INTO t SELECT id, 1 FROM source WHERE id NOT IN (TABLE u) RETURNING *;
+WITH source (id) AS (VALUES (5), (-5)), u AS (INSERT INTO t SELECT id, 7 FROM source ON CONFLICT (id) DO UPDATE SET v = 7) DELETE FROM t WHERE id > 13 AND id NOT IN (TABLE source);
+WITH source AS (SELECT (random() * 1e9)::int AS v), a AS (INSERT INTO archive SELECT 0, v FROM source RETURNING v) SELECT a.v = source.v FROM a, source;
+WITH child AS (INSERT INTO lines VALUES (-7), (6) RETURNING id) INSERT INTO t SELECT id FROM child WHERE id < 0;
+WITH d AS (DELETE FROM t WHERE id = 6 RETURNING id), m AS (MERGE INTO archive a USING d ON a.id = d.id WHEN NOT MATCHED THEN INSERT VALUES (d.id) RETURNING a.id) SELECT (SELECT max(id) FROM m);
+WITH RECURSIVE n (id) AS (SELECT 7 UNION ALL SELECT id + 1 FROM n WHERE id < 8), d AS (DELETE FROM t WHERE id IN (TABLE n) RETURNING id) SELECT count(*) FROM d, n;
+WITH i AS (WITH one AS (SELECT ?::int AS id) INSERT INTO t TABLE one RETURNING id) SELECT id + ? FROM i; -- parameters: -9 | 1
+WITH i AS (INSERT INTO lines VALUES (999)) SELECT 1;
+WITH i AS (INSERT INTO t VALUES (-20)) INSERT INTO t VALUES (-20);
+WITH d AS (DELETE FROM t RETURNING id) SELECT 1 / (id - id) FROM d;
+WITH d AS (DELETE FROM t) TABLE d;
+SELECT * FROM (WITH d AS (DELETE FROM t RETURNING id) TABLE d) s;
+CREATE VIEW w AS WITH d AS (DELETE FROM t RETURNING id) TABLE d;
+BEGIN READ ONLY;
+WITH d AS (DELETE FROM t) SELECT 1;
+ROLLBACK;
+BEGIN;
+INSERT INTO t VALUES (-30, 1);
+WITH closed AS (UPDATE t SET v = 0 WHERE id = -30 RETURNING id) INSERT INTO t SELECT id - 1, 1 FROM closed;
+COMMIT;
+SELECT * FROM t ORDER BY 1;
+SELECT count(*), sum(id) FROM archive;
+SELECT id FROM lines;

@@ -1,0 +1,101 @@
+package io.wharf.engine.write;
+
+import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.engine.admission.WriteReservation;
+import io.wharf.engine.statement.CommandQueries;
+import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.write.Workspace;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One run of a statement with writes in WITH. Its foreign key actions follow all of its writes. */
+final class CompoundRun {
+    private final StatementScope scope;
+    private final WriteReservation reservation;
+    private final Workspace start;
+    private final Map<String, List<RowBatch>> rowsByStep = new HashMap<>();
+    private final List<ReferentialActions.AppliedWrite> appliedWrites = new ArrayList<>();
+    private Workspace workspace;
+
+    CompoundRun(StatementScope scope, WriteReservation reservation, Workspace start) {
+        this.scope = scope;
+        this.reservation = reservation;
+        this.start = start;
+        this.workspace = start;
+    }
+
+    Workspace getWorkspace() {
+        return workspace;
+    }
+
+    WriteOutcome runSteps(Command.CompoundWrite command, CommandQueries queries, ReferenceChecker checker) {
+        reservation.resetUsage();
+        WriteOutcome outcome = null;
+        for (int index = 0; index < command.steps().size(); index++) {
+            Command.CompoundWrite.Step step = command.steps().get(index);
+            try (RowStream rows = queries.getStepQueries(index)
+                    .getMainQuery()
+                    .execute(scope.createContext(start.getSnapshot(), Map.copyOf(rowsByStep)))) {
+                outcome = step.command() instanceof Write write ? applyWrite(write, rows) : readRows(rows);
+            } finally {
+                reservation.finishRun();
+            }
+            rowsByStep.put(step.name(), outcome.listReturnedRows());
+        }
+        for (ReferentialActions.AppliedWrite applied : appliedWrites) {
+            workspace = new ReferentialActions(checker, reservation, workspace).runActions(applied);
+        }
+        return Objects.requireNonNull(outcome);
+    }
+
+    private WriteOutcome applyWrite(Write planned, RowStream changes) {
+        long tableId = planned.table().id();
+        boolean isRepeated = appliedWrites.stream()
+                .anyMatch(applied -> applied.write().table().id() == tableId);
+        boolean isPlainInsert = planned.kind() == Write.Kind.INSERT
+                && planned.repeatPolicy() != Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION;
+        // The earlier write can change the addresses of uncommitted rows.
+        if (isRepeated
+                && !isPlainInsert
+                && !start.getSnapshot().getTable(tableId).equals(start.getBase().findTableState(tableId))) {
+            throw WharfException.createUnsupported(
+                    "after the transaction has changed table \"%s\", a statement whose second write of it is not an insert"
+                            .formatted(planned.table().name()));
+        }
+        // The plan has not seen the keys that the earlier write has inserted.
+        Write write = isRepeated ? planned.withKeyChecks() : planned;
+        DatabaseSnapshot before = workspace.getSnapshot();
+        ChangedKeys changedKeys = ChangedKeys.createIfNeeded(write, before);
+        try (ChangeApplier applier = new ChangeApplier(write, workspace, reservation, scope)) {
+            applier.recordKeys(changedKeys);
+            for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
+                applier.applyBatch(batch);
+            }
+            workspace = applier.finishChanges();
+            appliedWrites.add(new ReferentialActions.AppliedWrite(write, changedKeys, before, workspace.getSnapshot()));
+            return WriteOutcome.createForRows(write, write, applier.getRowCount(), applier.getReturnedRows());
+        }
+    }
+
+    private WriteOutcome readRows(RowStream rows) {
+        List<RowBatch> batches = new ArrayList<>();
+        for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+            reservation.addRetainedRows(batch.getSizeBytes());
+            batches.add(batch);
+        }
+        long rowCount = batches.stream().mapToLong(RowBatch::rowCount).sum();
+        return new WriteOutcome(
+                "SELECT " + rowCount,
+                rowCount,
+                new ReturnedRows(
+                        batches.isEmpty() ? 0 : batches.getFirst().columns().size(), List.of(), batches),
+                List.of());
+    }
+}
