@@ -100,6 +100,11 @@ final class TestSession implements SessionClient, AutoCloseable {
         });
     }
 
+    boolean canBatch(String sql) {
+        PreparedStatement statement = prepare(sql);
+        return session.canBatch(statement, statement);
+    }
+
     void sync() {
         session.finishImplicitTransaction();
     }

@@ -201,6 +201,22 @@ class UniqueIndexTest extends StoredIndexTestBase {
     }
 
     @Test
+    void batchesExecutionsThatFreeNoKey() {
+        local.execute("INSERT INTO users VALUES (1, 'a', 0)");
+        String sql = "INSERT INTO users VALUES ($1, $2, 1) ON CONFLICT (id) DO UPDATE SET visits = users.visits + 1";
+        assertThat(local.canBatch(sql)).isTrue();
+        assertThat(local.canBatch(sql + ", email = excluded.email")).isFalse();
+        assertThat(local.canBatch("""
+        MERGE INTO users USING (VALUES ($1::bigint, $2)) s (key, address) ON id = key WHEN MATCHED AND visits > 1 THEN DELETE
+        WHEN MATCHED THEN UPDATE SET visits = 2 WHEN NOT MATCHED THEN INSERT VALUES (key, address)""")).isFalse();
+        var _ = local.executeBatch(local.prepare(sql), List.of(List.of(1L, "x"), List.of(2L, "b"), List.of(2L, "a")));
+        assertThatThrownBy(() -> local.executeBatch(local.prepare(sql), List.of(List.of(1L, "x"), List.of(3L, "a"))))
+                .hasMessageContaining("users_email_key");
+        assertThat(local.query("SELECT id, email, visits FROM users ORDER BY id"))
+                .containsExactly("1|a|1", "2|b|2");
+    }
+
+    @Test
     void requiresSelectForOnConflict() {
         local.execute("CREATE USER inserter; GRANT INSERT ON users TO inserter");
         TestSession session = openSession(0, "inserter");

@@ -72,7 +72,7 @@ enum UpsertForm {
                 "UPDATE shipments SET %s WHERE shipment_id = ?"
                         .formatted(WideColumns.formatAssignments(eventKind, _ -> "?"));
             case UNNEST ->
-                "MERGE INTO shipments USING (VALUES %s) s (id, %s) ON shipment_id = s.id WHEN MATCHED THEN UPDATE SET %s"
+                "MERGE INTO shipments USING unnest%s s (id, %s) ON shipment_id = s.id WHEN MATCHED THEN UPDATE SET %s"
                         .formatted(formatRow(columnTypes), names, sourceAssignments);
         };
     }
@@ -81,7 +81,7 @@ enum UpsertForm {
     <T> List<T> listEventParameters(List<T> shipment, List<T> event) {
         return (this == BATCH
                         ? Stream.concat(event.stream(), Stream.of(shipment.getFirst()))
-                        : Stream.concat(shipment.stream().limit(this == VALUES ? shipment.size() : 1), event.stream()))
+                        : Stream.concat(shipment.stream().limit(this == UNNEST ? 1 : shipment.size()), event.stream()))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.engine.write;
 
+import io.wharf.data.vector.NullVectors;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteReservation;
@@ -30,6 +31,9 @@ final class ChangeApplier implements AutoCloseable {
         if (!write.arbiterNames().isEmpty()) {
             writer.getTableWriter().setArbiters(write.arbiterNames());
         }
+        if (write.keepsUniqueKeys()) {
+            writer.getTableWriter().assumeKeptUniqueKeys();
+        }
         if (write.replacesKeys()) {
             writer.getTableWriter().assumeVacantKeys();
         }
@@ -57,7 +61,7 @@ final class ChangeApplier implements AutoCloseable {
     void applyBatch(RowBatch batch) {
         scope.getCancellation().throwIfCancelled();
         RowBatch changes = writer.deleteOldRows(batch);
-        reservation.addChanges(changes.getSizeBytes(), scope.getCancellation());
+        reservation.addChanges(NullVectors.measureUnsharedBytes(changes), scope.getCancellation());
         if (changedKeys != null) {
             changedKeys.addChanges(changes, reservation);
         }

@@ -151,7 +151,8 @@ public final class StatementBatch {
                 write.keys(),
                 write.replacesKeys(),
                 write.arbiterNames(),
-                write.inheritedColumnIndexes());
+                write.inheritedColumnIndexes(),
+                write.keepsUniqueKeys());
         Variant first = variants.getFirst();
         List<RowBatch> returnedRows = new ArrayList<>();
         Workspace changed = workspace;

@@ -3,6 +3,7 @@ package io.wharf.executor.merge;
 import com.google.common.base.Suppliers;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.NullVectors;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
@@ -16,7 +17,9 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +37,28 @@ import org.jspecify.annotations.Nullable;
  * specialized for matched and for unmatched rows, which removes a CASE from every column. Thread-safe.
  */
 public final class MergeOperator {
-    /** For each input, {@code sourceIndexes} has the result of {@link #findSourceIndex}. */
-    private record Branch(List<Symbol> inputs, List<Integer> sourceIndexes, Supplier<PreparedQuery> query) {}
+    /** For each input, {@code sourceIndexes} has the result of {@link #findSourceIndex}. {@code query} omits the {@code outputs} that are in {@code nullIndexes}. */
+    private record Branch(
+            List<Symbol> inputs,
+            List<Integer> sourceIndexes,
+            Supplier<PreparedQuery> query,
+            List<Symbol> outputs,
+            BitSet nullIndexes) {
+        RowBatch addNullOutputs(RowBatch computed) {
+            if (nullIndexes.isEmpty()) {
+                return computed;
+            }
+            Iterator<ColumnVector> vectors = computed.columns().iterator();
+            List<ColumnVector> columns = new ArrayList<>(outputs.size());
+            for (Symbol output : outputs) {
+                columns.add(
+                        nullIndexes.get(columns.size())
+                                ? NullVectors.createVector(output.type(), computed.rowCount())
+                                : vectors.next());
+            }
+            return new RowBatch(columns, computed.rowCount());
+        }
+    }
 
     private final Plan.TableScan target;
     private final Plan source;
@@ -139,21 +163,42 @@ public final class MergeOperator {
                                 ? Vectors.convertExactly(sourceVectors.apply(sourceIndex), input.type())
                                 : Objects.requireNonNull(targetVectors).apply(input));
             }
-            changes.addAll(branch.query
+            branch.query
                     .get()
                     .execute(context.withInput(new RowBatch(columns, rowCount)))
-                    .readAllBatches(RowProgram.MAX_OUTPUT_BYTES));
+                    .readAllBatches(RowProgram.MAX_OUTPUT_BYTES)
+                    .forEach(batch -> changes.add(branch.addNullOutputs(batch)));
         }
         return changes;
     }
 
     private List<Branch> prepareBranches(List<RowProgram> programs, QueryExecutor executor) {
         return programs.stream()
-                .map(program -> new Branch(
-                        program.inputs(),
-                        program.inputs().stream().map(this::findSourceIndex).toList(),
-                        Suppliers.memoize(() -> executor.prepareQuery(program.plan()))))
+                .map(program -> prepareBranch(program, executor))
                 .toList();
+    }
+
+    /** In a wide table, most outputs are NULL: the inherited columns of a matched row, and the omitted ones of a new row. */
+    private Branch prepareBranch(RowProgram program, QueryExecutor executor) {
+        List<Symbol> outputs = program.plan().outputs();
+        Set<Symbol> nullSymbols = RowProgram.findNullOutputs(program.plan());
+        BitSet nullIndexes = new BitSet();
+        IntStream.range(0, outputs.size())
+                .filter(index -> nullSymbols.contains(outputs.get(index)))
+                .forEach(nullIndexes::set);
+        RowProgram computed = nullIndexes.isEmpty()
+                ? program
+                : RowProgram.extractProgram(Plans.selectOutputs(
+                        program.plan(),
+                        outputs.stream()
+                                .filter(output -> !nullSymbols.contains(output))
+                                .toList()));
+        return new Branch(
+                computed.inputs(),
+                computed.inputs().stream().map(this::findSourceIndex).toList(),
+                Suppliers.memoize(() -> executor.prepareQuery(computed.plan())),
+                outputs,
+                nullIndexes);
     }
 
     private void indexSourceSymbols() {

@@ -5,6 +5,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Filters and projections that run on one batch at a time.
@@ -45,6 +47,22 @@ public record RowProgram(Plan plan, List<Symbol> inputs) {
     public static RowProgram extractProgram(Plan plan) {
         Plan pruned = pruneColumns(plan, new HashSet<>(plan.outputs()));
         return new RowProgram(pruned, findInput(pruned).outputs());
+    }
+
+    /** Returns the outputs of {@code plan} to which a projection at its top assigns the constant NULL. */
+    static Set<Symbol> findNullOutputs(Plan plan) {
+        if (!(plan instanceof Plan.Project project)) {
+            return plan instanceof Plan.Filter filter ? findNullOutputs(filter.input()) : Set.of();
+        }
+        Set<Symbol> nullInputs = findNullOutputs(project.input());
+        return project.assignments().stream()
+                .filter(assignment -> switch (assignment.expression()) {
+                    case Expression.Constant constant -> constant.value() == null;
+                    case Expression.Column column -> nullInputs.contains(column.symbol());
+                    default -> false;
+                })
+                .map(Plan.Assignment::symbol)
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether a filter or projection at the top of {@code plan} has a subquery, which each batch would repeat. */

@@ -43,6 +43,7 @@ public final class PointWrite {
 
         // Whether one execution may take a unique key that another frees depends on their order.
         boolean mayReassignUniqueKey = write.table().hasUniqueIndex()
+                && !write.keepsUniqueKeys()
                 && write.kind() != Write.Kind.DELETE
                 && write.repeatPolicy() != Write.RepeatPolicy.SKIP_REPEATED_KEY;
         this.batchable = (plan.hasSingleRow() || plan.hasListedRows())

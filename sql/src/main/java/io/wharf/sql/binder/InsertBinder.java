@@ -296,6 +296,7 @@ final class InsertBinder {
         Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
         List<Expression> updatedRow = target.bindUpdatedRow(
                 onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
+        target.recordUpdates(oldRow, List.of(updatedRow));
         boolean keepsKey = isByPrimaryKey && KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
         Plan rows = join;
         Expression writesRow = Expressions.TRUE;

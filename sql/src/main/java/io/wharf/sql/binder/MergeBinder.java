@@ -96,6 +96,9 @@ final class MergeBinder {
                         action -> action.row().get(index)))
                 .toList();
         List<List<Expression>> updatedRows = listRows(actions, "UPDATE");
+        if (listRows(actions, "DELETE").isEmpty()) {
+            target.recordUpdates(oldRow, updatedRows);
+        }
         if (!updatedRows.isEmpty()
                 && updatedRows.stream().allMatch(row -> KeyAnalysis.keepsPrimaryKey(table, oldRow, row, keys))) {
             target.inheritColumns(index -> selectStoredValue(rowActions, rowActions.size() < actions.size(), index));

@@ -138,7 +138,8 @@ final class WriteBinder {
                 operation.keys(),
                 operation.replacesKeys(),
                 operation.arbiterNames(),
-                target.listInheritedColumnIndexes());
+                target.listInheritedColumnIndexes(),
+                target.keepsUniqueKeys());
     }
 
     /** Binds {@code update}, which stands for a DELETE if {@code deletes}. */
@@ -181,6 +182,9 @@ final class WriteBinder {
         List<Expression> key = KeyAnalysis.selectPrimaryKey(table, oldRow);
         WriteKeys keys = new WriteKeys(key, key, true);
         boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, newRow, keys);
+        if (!deletes) {
+            target.recordUpdates(oldRow, List.of(newRow));
+        }
         if (keepsKey && !deletes) {
             target.inheritColumns(index -> InheritedValues.removeOldValue(newRow.get(index), oldRow.get(index)));
         }

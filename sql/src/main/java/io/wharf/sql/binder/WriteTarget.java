@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -27,9 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,7 @@ final class WriteTarget {
     private final TableSyntax.@Nullable Alias alias;
     private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
     private Map<Integer, Expression> inheritedValues = Map.of();
+    private boolean keepsUniqueKeys;
 
     private final List<Expression> namedValues = new ArrayList<>();
     private TablePolicies policies;
@@ -279,6 +283,24 @@ final class WriteTarget {
     void inheritColumns(IntFunction<Optional<Expression>> storedValues) {
         inheritedValues =
                 InheritedValues.selectColumns(table, context.getEnvironment().minInheritedColumnCount(), storedValues);
+    }
+
+    /** Notes that the statement replaces each row that it deletes, {@code oldRow}, by one of {@code newRows}. */
+    void recordUpdates(List<Expression> oldRow, List<List<Expression>> newRows) {
+        Set<Integer> uniqueIds = table.indexes().stream()
+                .filter(IndexDefinition::isUnique)
+                .flatMap(index -> index.columnIds().stream())
+                .collect(Collectors.toSet());
+        keepsUniqueKeys = !newRows.isEmpty()
+                && IntStream.range(0, oldRow.size())
+                        .filter(index ->
+                                uniqueIds.contains(table.columns().get(index).id()))
+                        .allMatch(index ->
+                                newRows.stream().allMatch(row -> row.get(index).equals(oldRow.get(index))));
+    }
+
+    boolean keepsUniqueKeys() {
+        return keepsUniqueKeys;
     }
 
     List<Integer> listInheritedColumnIndexes() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replacesKeys whether a change that inserts a key which the table has also deletes the row with that key
  * @param arbiterNames the unique indexes to whose keys {@code repeatPolicy} applies. Empty stands for the primary key
  * @param inheritedColumnIndexes in these columns of a new row that replaces a deleted one, NULL stands for the value of that row
+ * @param keepsUniqueKeys whether it updates rows, and replaces each row that it deletes by one with the same keys in all unique indexes
  */
 public record Write(
         Kind kind,
@@ -26,7 +27,8 @@ public record Write(
         @Nullable WriteKeys keys,
         boolean replacesKeys,
         List<String> arbiterNames,
-        List<Integer> inheritedColumnIndexes)
+        List<Integer> inheritedColumnIndexes,
+        boolean keepsUniqueKeys)
         implements Command {
     public static final int DELETED_ADDRESS_INDEX = 0;
     public static final int INSERTS_ROW_INDEX = 1;
@@ -42,7 +44,8 @@ public record Write(
                 keys,
                 replacesKeys,
                 arbiterNames,
-                inheritedColumnIndexes);
+                inheritedColumnIndexes,
+                keepsUniqueKeys);
     }
 
     /** Returns this write without {@code replacesKeys}, so that the writer checks each new key. */

@@ -56,15 +56,15 @@ public final class PartialFileBuilder {
         List<ColumnDefinition> storedColumns = table.columns().stream()
                 .filter(column -> storedIds.get(column.id()))
                 .toList();
-        NullVectors nullVectors = new NullVectors();
+
         List<RowBatch> batches = new ArrayList<>();
         List<RowBatch> tableBatches = new ArrayList<>();
         for (Part part : parts) {
-            List<ColumnVector> vectors = new ArrayList<>(
-                    part.values.expandColumns(storedColumns, nullVectors).columns());
+            List<ColumnVector> vectors =
+                    new ArrayList<>(part.values.expandColumns(storedColumns).columns());
             vectors.addAll(List.of(part.values.bitmaps(), part.baseRowNumbers));
             batches.add(new RowBatch(vectors, part.baseRowNumbers.size()));
-            tableBatches.add(part.values.expandColumns(table.columns(), nullVectors));
+            tableBatches.add(part.values.expandColumns(table.columns()));
         }
         List<ColumnDefinition> columns = new ArrayList<>(storedColumns);
         columns.replaceAll(column -> completeIds.get(column.id()) ? column : PartialFile.createSparseColumn(column));

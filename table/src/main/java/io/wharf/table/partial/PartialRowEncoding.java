@@ -66,7 +66,7 @@ public final class PartialRowEncoding {
 
     /** Returns {@code rows} with the columns of {@code table}, and NULL for each inherited value. */
     public static RowBatch expandRows(List<PartialRow> rows, TableDefinition table) {
-        return ValueBatch.convertRows(rows, table.columns()).expandColumns(table.columns(), new NullVectors());
+        return ValueBatch.convertRows(rows, table.columns()).expandColumns(table.columns());
     }
 
     private static PartialRowsRecord.Builder encodeRows(

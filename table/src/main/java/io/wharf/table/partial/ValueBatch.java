@@ -5,6 +5,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.NullVectors;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -66,15 +67,15 @@ record ValueBatch(List<ColumnDefinition> columns, RowBatch values, BytesVector b
         return rows;
     }
 
-    /** Returns the values with {@code targetColumns}. {@code nullVectors} supplies those that no row stores. */
-    RowBatch expandColumns(List<ColumnDefinition> targetColumns, NullVectors nullVectors) {
+    /** Returns the values with {@code targetColumns}. Those that no row stores are NULL. */
+    RowBatch expandColumns(List<ColumnDefinition> targetColumns) {
         Map<Integer, ColumnVector> vectorsById = new HashMap<>();
         columns.forEach(column -> vectorsById.put(column.id(), values.getColumn(vectorsById.size())));
         return new RowBatch(
                 targetColumns.stream()
                         .map(column -> Objects.requireNonNullElseGet(
                                 vectorsById.get(column.id()),
-                                () -> nullVectors.getVector(column.type(), values.rowCount())))
+                                () -> NullVectors.createVector(column.type(), values.rowCount())))
                         .toList(),
                 values.rowCount());
     }

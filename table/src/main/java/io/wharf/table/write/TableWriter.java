@@ -75,6 +75,7 @@ public final class TableWriter implements AutoCloseable {
 
     private boolean keysAreVacant;
     private boolean checksUniqueIndexes = true;
+    private boolean keepsUniqueKeys;
     private boolean extendsInlineLimit;
     private boolean hasPartialRows;
     /** The number of appended rows minus the number of deleted rows. */
@@ -179,6 +180,11 @@ public final class TableWriter implements AutoCloseable {
         checksUniqueIndexes = false;
     }
 
+    /** Declares that the statement replaces each row that it deletes by one with the same keys in all unique indexes. */
+    public void assumeKeptUniqueKeys() {
+        keepsUniqueKeys = true;
+    }
+
     /** Declares that the statement deletes each row of the table whose key it inserts, so that only its own rows can collide. */
     public void assumeVacantKeys() {
         keysAreVacant = true;
@@ -281,7 +287,8 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private void checkUniqueIndexes(TableState table) {
-        if (checksUniqueIndexes && table.getDefinition().hasUniqueIndex()) {
+        boolean addsKeys = !keepsUniqueKeys || rowCountChange != 0;
+        if (checksUniqueIndexes && addsKeys && table.getDefinition().hasUniqueIndex()) {
             boolean mayRepeatRow = policy == RepeatedKeyPolicy.CARDINALITY_VIOLATION && rowCountChange != 0;
             new UniqueChecks(storage, table)
                     .checkNewRows(

@@ -1,0 +1,168 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.table.state.DatabaseState;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Updates of a wide table with the default settings. */
+@Tag("slow")
+class PartialUpdateTest extends EngineTestBase {
+    private static final int COLUMN_COUNT = 100;
+
+    /** A scan of all columns of this many partial rows needs several batches. */
+    private static final int ROW_COUNT = 30_000;
+
+    @BeforeEach
+    void createParcels() {
+        local.execute("CREATE TABLE parcels (id bigint PRIMARY KEY, label text NOT NULL, %s, CHECK (c1 > c0))"
+                .formatted(formatColumns("c# bigint NOT NULL DEFAULT #", ", ")));
+        local.execute("INSERT INTO parcels SELECT n, 'a', %s FROM generate_series(1, %d) n"
+                .formatted(formatColumns("n + #", ", "), ROW_COUNT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE parcels SET c7 = -1 WHERE id = 5",
+                "UPDATE parcels SET c7 = coalesce(-1, c7), c8 = coalesce(nullif(id, 5), c8) WHERE id = 5",
+                "INSERT INTO parcels (id, label, c7) VALUES (5, 'b', -1), (0, 'b', 1) ON CONFLICT (id) DO UPDATE SET c7 = excluded.c7",
+                "MERGE INTO parcels USING (VALUES (5, -1)) s (key, value) ON id = key WHEN MATCHED THEN UPDATE SET c7 = value"
+            })
+    void storesOnlyTheAssignedColumns(String sql) {
+        remote.execute(sql);
+        assertThat(listStoredColumnNames()).contains("id", "c7").isSubsetOf("id", "label", "c7");
+        assertThat(local.query("SELECT label, c7, c8, c99 FROM parcels WHERE id = 5"))
+                .containsExactly("a|-1|13|104");
+    }
+
+    @Test
+    void copiesTheRowsOfANarrowTableOrOfAChangedKey() {
+        cluster.compactTables(databaseName);
+        local.execute("UPDATE accounts SET balance = 0");
+        local.execute("UPDATE parcels SET id = 0 WHERE id = 5");
+        assertThat(listStoredColumnNames()).isEmpty();
+    }
+
+    @Test
+    void copiesRowsUntilTheUpgradeIsFinalized(@TempDir Path directory) {
+        try (TestCluster oldCluster = new TestCluster(
+                directory,
+                getWriteLimits(),
+                getSessionLimits(),
+                null,
+                true,
+                FormatFeature.PARTIAL_ROWS.getFormatVersion() - 1)) {
+            oldCluster.createDatabase("old");
+            try (TestSession session =
+                    new TestSession(oldCluster.getEngine(0), TestCluster.ADMIN_NAME, "old", Map.of())) {
+                session.execute("CREATE TABLE parcels AS SELECT %s FROM generate_series(1, 10000) n"
+                        .formatted(formatColumns("n AS c#", ", ")));
+                var statement = session.prepare("UPDATE parcels SET c1 = 0 WHERE c0 = 1");
+                for (boolean isFinalized : List.of(false, true)) {
+                    var _ = session.execute(statement);
+                    try (PinnedSnapshot pin = oldCluster.openDatabase("old").acquireSnapshot(0, true)) {
+                        DatabaseState state = pin.getState();
+                        assertThat(state.getTable(state.getCatalog()
+                                                .findRelation("public", "parcels")
+                                                .orElseThrow()
+                                                .id())
+                                        .hasPartialRows())
+                                .isEqualTo(isFinalized);
+                        oldCluster.compactTables("old");
+                        state.getStorage().getClusterFormat().raiseVersion(ClusterFormat.LATEST_VERSION);
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void checksConstraintsWithTheInheritedValues() {
+        local.execute("UPDATE parcels SET c0 = 2 WHERE id = 5");
+        local.expectError("UPDATE parcels SET c1 = 2 WHERE id = 5", "23514");
+        local.expectError("UPDATE parcels SET c0 = 6 WHERE id = 5", "23514");
+        assertThat(local.expectError("UPDATE parcels SET c0 = 6, c2 = NULL WHERE id = 5", "23502")
+                        .getDetail())
+                .contains("(5, a, 6, 6, null, 8,");
+        local.expectError("INSERT INTO parcels (id, c7) VALUES (5, 1) ON CONFLICT (id) DO UPDATE SET c7 = 1", "23502");
+        local.expectError(
+                "INSERT INTO parcels (id, label, c9) VALUES (5, 'b', NULL) ON CONFLICT (id) DO UPDATE SET c7 = 1",
+                "23502");
+        assertThat(local.query("UPDATE parcels SET c1 = 3 WHERE id = 5 RETURNING c0, c1, old.c1, c99"))
+                .containsExactly("2|3|6|104");
+    }
+
+    @Test
+    void losesNoConcurrentUpdateOfAnyColumn() throws Exception {
+        int roundCount = 40;
+        runConcurrently(6, threadIndex -> {
+            TestSession session = openSession(threadIndex % 2);
+            if (threadIndex == 4) {
+                session.execute(
+                        "MERGE INTO parcels USING generate_series(1, %d) n ON id = n WHEN MATCHED THEN UPDATE SET c20 = -n"
+                                .formatted(ROW_COUNT));
+                return;
+            }
+            for (int round = 1; round <= roundCount; round++) {
+                if (threadIndex < 4) {
+                    session.execute("UPDATE parcels SET c%d = %d, c9 = c9 + 1 WHERE id IN (1, 2)"
+                            .formatted(10 + threadIndex, round));
+                } else if (round % 20 == 0) {
+                    session.execute("VACUUM FULL parcels");
+                }
+            }
+        });
+        assertThat(remote.query("SELECT c9, c10, c11, c12, c13, c20, c21 FROM parcels WHERE id <= 3 ORDER BY id"))
+                .containsExactly("170|40|40|40|40|-1|22", "171|40|40|40|40|-2|23", "12|13|14|15|16|-3|24");
+    }
+
+    @Test
+    void scansAndMaterializesAPartialFileOfSeveralBatches() {
+        local.execute("UPDATE parcels SET c50 = c50 + 1");
+        local.execute("DELETE FROM parcels WHERE id % 1000 = 7");
+        assertThat(listStoredColumnNames()).containsExactly("id", "c50");
+        String sql = "SELECT count(*) FROM parcels WHERE %s = %d * id + %d"
+                .formatted(formatColumns("c#", " + "), COLUMN_COUNT, COLUMN_COUNT * (COLUMN_COUNT - 1) / 2 + 1);
+        String expected = Integer.toString(ROW_COUNT - ROW_COUNT / 1000);
+        remote.execute("SET enable_local_executor = off");
+        assertThat(remote.queryValue(sql)).isEqualTo(expected);
+        local.execute("VACUUM FULL parcels");
+        assertThat(listStoredColumnNames()).isEmpty();
+        assertThat(remote.queryValue(sql)).isEqualTo(expected);
+    }
+
+    /** Returns the columns that some partial segment of the database stores for all its rows. */
+    private List<String> listStoredColumnNames() {
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            return pin.getState().getCatalog().getRelations().stream()
+                    .map(relation -> pin.getState().getTable(relation.id()))
+                    .flatMap(table -> table.getDefinition().columns().stream()
+                            .filter(column -> table.getSegments().stream()
+                                    .anyMatch(segment -> segment.data().isPartial()
+                                            && !segment.data().inheritsColumn(column))))
+                    .map(ColumnDefinition::name)
+                    .toList();
+        }
+    }
+
+    private static String formatColumns(String pattern, String separator) {
+        return IntStream.range(0, COLUMN_COUNT)
+                .mapToObj(number -> pattern.replace("#", Integer.toString(number)))
+                .collect(Collectors.joining(separator));
+    }
+}
