@@ -84,10 +84,10 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
         return sql;
     }
 
-    /** See {@link SegmentWindows#splitSegments}. */
+    /** See {@link SegmentWindows#getSegments}. */
     List<Segment> splitPartialSegments(List<Segment> segments, List<ColumnDefinition> columns) {
-        windows.add(new SegmentWindows(columns));
-        return windows.getLast().splitSegments(segments);
+        windows.add(new SegmentWindows(segments, columns));
+        return windows.getLast().getSegments();
     }
 
     /** Returns the SQL that evaluates {@code call} on {@code arguments}. */

@@ -55,11 +55,7 @@ public record PartialFileCache(DataFileCache storedColumns) implements DataFileC
     @Override
     public RowStream readColumns(DataFile file, List<ColumnDefinition> columns) {
         return file.inheritsAnyColumn(columns)
-                ? new PartialRowStream(
-                        file,
-                        columns,
-                        (start, end) -> selectRows(file, columns, Indexes.createRange(start, end)),
-                        ((StoredFile) file).getStorage())
+                ? new PartialRowStream(file, columns)
                 : storedColumns.readColumns(file, columns);
     }
 
@@ -76,12 +72,9 @@ public record PartialFileCache(DataFileCache storedColumns) implements DataFileC
     @Override
     public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
         return file.inheritsAnyColumn(columns)
-                ? new RowResolver(selectRows(file, columns, positions), columns).readColumns(columns)
+                ? new RowResolver(new PartialFile((StoredFile) file).selectRows(columns, positions), columns)
+                        .readColumns(columns)
                 : storedColumns.readRows(file, columns, positions);
-    }
-
-    private static StoredValues selectRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
-        return new PartialFile((StoredFile) file).selectRows(columns, positions);
     }
 
     private static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {

@@ -4,7 +4,6 @@ import com.google.common.base.Strings;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.data.vector.RowStream;
 import io.wharf.table.DataFile;
 import io.wharf.table.SegmentData;
 import io.wharf.table.proto.ObjectReference;
@@ -191,14 +190,5 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
                             : gatheredVectors.next());
         }
         return new RowBatch(vectors, positions.length);
-    }
-
-    /** Reads {@code columns} of all rows, which are those of {@code chunk}, and keeps nothing. */
-    public RowStream readColumns(MemoryChunk chunk, List<ColumnDefinition> columns) {
-        return new PartialRowStream(
-                chunk,
-                columns,
-                (start, end) -> new StoredValues.InMemory(subList(start, end)),
-                listBaseFiles().stream().map(StoredFile::getStorage).findFirst().orElse(null));
     }
 }

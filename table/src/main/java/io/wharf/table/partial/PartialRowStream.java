@@ -1,70 +1,69 @@
 package io.wharf.table.partial;
 
+import com.google.common.base.Suppliers;
+import io.wharf.common.MemoryLimiter;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.SegmentData;
 import io.wharf.table.TableStorage;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.StoredFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads all rows of a partial segment in batches of bounded size. The base rows of each batch can be in all pages of the bases. So
- * one pass reads each column for many batches, and spills their values.
+ * Reads partial segments in batches of bounded size. The base rows of each batch can be in all pages of the bases. So one pass reads
+ * each column for many batches, and spills their values.
  */
-final class PartialRowStream implements RowStream {
+public final class PartialRowStream implements RowStream {
     private static final long MAX_BATCH_BYTES = 16 << 20;
-    private static final long MAX_PASS_COLUMN_BYTES = 48 << 20;
+    private static final MemoryLimiter PASS_MEMORY = new MemoryLimiter(MemoryUse.COLUMN_LOADS);
+    private static final long MAX_PASS_BYTES = Math.min(512 << 20, MemoryUse.COLUMN_LOADS.getLimitBytes() / 2);
+
+    // For each row, a pass holds the address of its base, and some copies of one value.
+    private static final int PASS_BYTES_PER_ROW = 48;
+    private static final int PASS_COPY_COUNT = 3;
 
     /** The assumed mean size of a variable-length value that is not recorded as large. */
     private static final int SMALL_VALUE_BYTES = 40;
 
-    /** Selects the rows from position {@code start} up to {@code end}. */
-    interface RangeSelector {
-        StoredValues selectRange(int start, int end);
-    }
+    /** The rows of one batch. */
+    record Slice(SegmentData segment, int startPosition, int rowCount) {}
 
-    private final int rowCount;
     private final List<ColumnDefinition> columns;
-    private final RangeSelector selector;
-    private final @Nullable TableStorage storage;
-    private final int batchRowCount;
-    private final int passBatchCount;
+    private final ArrayDeque<Slice> unreadSlices;
 
-    /** The entries of each batch that the current pass has not yet returned, one for each column. */
-    private final ArrayDeque<List<VectorSpill.Entry>> spilledBatches = new ArrayDeque<>();
+    /** The columns of each batch that the current pass has not yet returned. */
+    private final ArrayDeque<List<Supplier<ColumnVector>>> passBatches = new ArrayDeque<>();
 
     private @Nullable VectorSpill spill;
-    private int passEnd;
 
-    /** {@code storage} is null if all bases are in memory. */
-    PartialRowStream(
-            SegmentData segment,
-            List<ColumnDefinition> columns,
-            RangeSelector selector,
-            @Nullable TableStorage storage) {
-        this.rowCount = segment.getRowCount();
-        this.columns = columns;
-        this.selector = selector;
-        this.storage = storage;
-        batchRowCount = computeBatchRowCount(segment, columns);
-        long maxValueBytes = estimateValueBytes(segment, columns).max().orElse(1);
-        passBatchCount = (int) Math.max(1, MAX_PASS_COLUMN_BYTES / (maxValueBytes * batchRowCount));
+    public PartialRowStream(SegmentData segment, List<ColumnDefinition> columns) {
+        this(listSlices(segment, columns), columns);
     }
 
-    /** Returns the number of rows of each batch but the last. */
-    static int computeBatchRowCount(SegmentData segment, List<ColumnDefinition> columns) {
-        return (int) Math.max(
-                1,
-                MAX_BATCH_BYTES
-                        / Math.max(1, estimateValueBytes(segment, columns).sum()));
+    PartialRowStream(List<Slice> slices, List<ColumnDefinition> columns) {
+        this.unreadSlices = new ArrayDeque<>(slices);
+        this.columns = columns;
+    }
+
+    static List<Slice> listSlices(SegmentData segment, List<ColumnDefinition> columns) {
+        int maxRowCount = (int) Math.max(
+                1, MAX_BATCH_BYTES / estimateValueBytes(segment, columns).sum());
+        return IntStream.iterate(0, start -> start < segment.getRowCount(), start -> start + maxRowCount)
+                .mapToObj(start -> new Slice(segment, start, Math.min(maxRowCount, segment.getRowCount() - start)))
+                .toList();
     }
 
     private static LongStream estimateValueBytes(SegmentData segment, List<ColumnDefinition> columns) {
@@ -76,41 +75,67 @@ final class PartialRowStream implements RowStream {
 
     @Override
     public @Nullable RowBatch readBatch() {
-        if (spilledBatches.isEmpty()) {
+        if (passBatches.isEmpty()) {
             close();
-            int start = passEnd;
-            if (start == rowCount) {
+            if (unreadSlices.isEmpty()) {
                 return null;
             }
-            passEnd = (int) Math.min(rowCount, start + (long) batchRowCount * (storage == null ? 1 : passBatchCount));
-            RowResolver resolver = new RowResolver(selector.selectRange(start, passEnd), columns);
-            if (storage == null || passEnd - start <= batchRowCount) {
-                return resolver.readColumns(columns);
+            List<Slice> slices = new ArrayList<>();
+            long passBytes = 0;
+            while (!unreadSlices.isEmpty() && passBytes < MAX_PASS_BYTES) {
+                Slice slice = unreadSlices.remove();
+                slices.add(slice);
+                passBytes += slice.rowCount
+                        * (PASS_BYTES_PER_ROW
+                                + PASS_COPY_COUNT
+                                        * estimateValueBytes(slice.segment, columns)
+                                                .max()
+                                                .orElseThrow());
             }
-            spill = new VectorSpill(storage.getOptions().directory());
-            spillPass(resolver, passEnd - start, spill);
+            passBatches.addAll(PASS_MEMORY.runTask(passBytes, () -> readPass(slices)));
         }
-        List<ColumnVector> vectors = spilledBatches.remove().stream()
-                .map(Objects.requireNonNull(spill)::readVector)
-                .toList();
+        List<ColumnVector> vectors =
+                passBatches.remove().stream().map(Supplier::get).toList();
         return new RowBatch(vectors, vectors.getFirst().size());
     }
 
-    private void spillPass(RowResolver resolver, int passRowCount, VectorSpill target) {
-        Stream.generate(ArrayList<VectorSpill.Entry>::new)
-                .limit(Math.ceilDiv(passRowCount, batchRowCount))
-                .forEach(spilledBatches::add);
+    private List<List<Supplier<ColumnVector>>> readPass(List<Slice> slices) {
+        RowResolver resolver = new RowResolver(
+                new ConcatenatedValues(slices.stream().map(this::selectValues).toList()), columns);
+        long sizeBytes = slices.stream()
+                .mapToLong(slice -> slice.rowCount
+                        * estimateValueBytes(slice.segment, columns).sum())
+                .sum();
+        TableStorage storage = resolver.findStorage();
+        spill = sizeBytes > MAX_BATCH_BYTES && storage != null
+                ? new VectorSpill(storage.getOptions().directory())
+                : null;
+        List<List<Supplier<ColumnVector>>> batches = new ArrayList<>();
+        slices.forEach(_ -> batches.add(new ArrayList<>()));
         for (ColumnDefinition column : columns) {
             ColumnVector values = resolver.readColumns(List.of(column)).getColumn(0);
-            int start = 0;
-            for (List<VectorSpill.Entry> entries : spilledBatches) {
-                int count = Math.min(batchRowCount, passRowCount - start);
-                VectorBuilder slice = new VectorBuilder(column.type(), count);
-                slice.appendRange(values, start, count);
-                entries.add(target.writeVector(slice.build()));
-                start += count;
+            for (int index = 0, start = 0; index < slices.size(); index++) {
+                int rowCount = slices.get(index).rowCount;
+                VectorBuilder builder = new VectorBuilder(column.type(), rowCount);
+                builder.appendRange(values, start, rowCount);
+                batches.get(index)
+                        .add(
+                                spill == null
+                                        ? Suppliers.ofInstance(builder.build())
+                                        : spill.writeVector(builder.build()));
+                start += rowCount;
             }
         }
+        return batches;
+    }
+
+    private StoredValues selectValues(Slice slice) {
+        int endPosition = slice.startPosition + slice.rowCount;
+        return slice.segment instanceof MemoryChunk chunk
+                ? new StoredValues.InMemory(
+                        Objects.requireNonNull(chunk.findPartialRows()).subList(slice.startPosition, endPosition))
+                : new PartialFile((StoredFile) slice.segment)
+                        .selectRows(columns, Indexes.createRange(slice.startPosition, endPosition));
     }
 
     @Override

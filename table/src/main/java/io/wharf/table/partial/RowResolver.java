@@ -7,22 +7,27 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.ColumnLists;
+import io.wharf.table.DataFile;
 import io.wharf.table.RowReader;
 import io.wharf.table.SegmentData;
+import io.wharf.table.TableStorage;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads columns of partial rows: the values that they store, and the others from their bases, with one read for each base. */
 public final class RowResolver {
@@ -49,10 +54,16 @@ public final class RowResolver {
         this.baseReader = baseReader;
         resultIndexes = new int[stored.getRowCount()];
         Map<SegmentData, LongArrayList> entriesByBase = new LinkedHashMap<>();
+        // The segments of one read have their own instances of a base file.
+        Map<Object, SegmentData> basesByKey = new HashMap<>();
+        Function<SegmentData, LongArrayList> findEntries = base -> entriesByBase.computeIfAbsent(
+                base instanceof DataFile file ? basesByKey.computeIfAbsent(file.getObjectKey(), _ -> base) : base,
+                _ -> new LongArrayList());
+        Map<SegmentData, LongArrayList> entriesByInstance = new HashMap<>();
         for (int rowIndex = 0; rowIndex < resultIndexes.length; rowIndex++) {
             if (inheritsAny(rowIndex, columns)) {
-                entriesByBase
-                        .computeIfAbsent(stored.getBase(rowIndex), _ -> new LongArrayList())
+                entriesByInstance
+                        .computeIfAbsent(stored.getBase(rowIndex), findEntries)
                         .add((long) stored.getBasePosition(rowIndex) << Integer.SIZE | rowIndex);
             }
         }
@@ -82,6 +93,17 @@ public final class RowResolver {
         return base instanceof StoredFile file
                 ? file.getStorage().getBaseRowReader().readRows(file, columns, positions)
                 : RowReader.readPositions(base, columns, positions);
+    }
+
+    /** Returns null if no read is from a file. */
+    @Nullable
+    TableStorage findStorage() {
+        for (BaseRead read : reads) {
+            if (read.base instanceof StoredFile file) {
+                return file.getStorage();
+            }
+        }
+        return null;
     }
 
     private boolean inheritsAny(int rowIndex, List<ColumnDefinition> columns) {
@@ -167,9 +189,10 @@ public final class RowResolver {
             }
             return true;
         };
-        if (reads.getLast().base instanceof StoredFile file) {
+        TableStorage storage = findStorage();
+        if (storage != null) {
             for (int count = 0; count < Math.min(MAX_HELPER_COUNT, reads.size() - 1); count++) {
-                var _ = file.getStorage().getIndexReaders().submitTask(Cancellation.propagateCancellation(work));
+                var _ = storage.getIndexReaders().submitTask(Cancellation.propagateCancellation(work));
             }
         }
         var _ = work.get();

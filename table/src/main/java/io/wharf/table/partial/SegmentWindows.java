@@ -6,74 +6,73 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
-import io.wharf.table.SegmentData;
+import io.wharf.table.partial.PartialRowStream.Slice;
 import io.wharf.table.state.PagedMask;
-import io.wharf.table.state.SegmentRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Presents partial segments as in-memory segments of bounded size, to a scan that cannot read base rows. It holds the rows of one
- * window, and is fastest if the scan reads them in order. One thread at a time uses it.
+ * Presents partial segments as in-memory segments of bounded size, to one scan that cannot read base rows. It is fastest if the scan
+ * reads those windows in order. One thread at a time uses it.
  */
 public final class SegmentWindows implements AutoCloseable {
     private final List<ColumnDefinition> columns;
+    private final List<Segment> segments;
+    private final List<Slice> slices = new ArrayList<>(0);
 
     private @Nullable RowStream stream;
 
-    /** The last window that {@link #stream} returned, with its rows. */
-    private @Nullable Position position;
+    /** The last batch of {@link #stream}, which has the slice at {@link #sliceIndex}. */
+    private @Nullable RowBatch rows;
 
-    private record Position(SegmentData segment, int endRow, RowBatch rows) {}
+    private int sliceIndex;
 
-    public SegmentWindows(List<ColumnDefinition> columns) {
+    public SegmentWindows(List<Segment> tableSegments, List<ColumnDefinition> columns) {
         this.columns = columns;
-    }
-
-    /** Returns {@code segments} with windows in place of those that inherit a column, except for chunks that fit one window. */
-    public List<Segment> splitSegments(List<Segment> segments) {
-        List<Segment> result = new ArrayList<>(segments.size());
-        for (Segment segment : segments) {
-            SegmentData data = segment.data();
-            int windowRowCount =
-                    data.inheritsAnyColumn(columns) ? PartialRowStream.computeBatchRowCount(data, columns) : 0;
-            if (windowRowCount == 0 || (data instanceof MemoryRows && data.getRowCount() <= windowRowCount)) {
-                result.add(segment);
+        segments = new ArrayList<>(tableSegments.size());
+        for (Segment segment : tableSegments) {
+            List<Slice> ownSlices = segment.data().inheritsAnyColumn(columns)
+                    ? PartialRowStream.listSlices(segment.data(), columns)
+                    : List.of();
+            // A chunk keeps the columns that it resolves.
+            if (ownSlices.size() <= (segment.data() instanceof MemoryRows ? 1 : 0)) {
+                segments.add(segment);
                 continue;
             }
-            for (int start = 0; start < data.getRowCount(); start += windowRowCount) {
-                int rowCount = Math.min(windowRowCount, data.getRowCount() - start);
-                result.add(new Segment(
-                        new Window(data, start, rowCount),
-                        ((PagedMask) segment.deletions()).sliceMask(start, rowCount)));
+            for (Slice slice : ownSlices) {
+                segments.add(new Segment(
+                        new Window(slices.size()),
+                        ((PagedMask) segment.deletions()).sliceMask(slice.startPosition(), slice.rowCount())));
+                slices.add(slice);
             }
         }
-        return result;
     }
 
-    private RowBatch readWindow(SegmentData segment, int endRow) {
-        Position current = position;
-        if (current == null || !current.segment.equals(segment) || current.endRow > endRow) {
+    /** Returns the table's segments, with windows in place of those that need them. */
+    public List<Segment> getSegments() {
+        return segments;
+    }
+
+    private RowBatch readWindow(int index) {
+        if (rows != null && index == sliceIndex) {
+            return rows;
+        }
+        if (stream == null || rows == null || index != sliceIndex + 1) {
             close();
-            stream = ((SegmentRows) segment).readColumns(columns);
-            current = new Position(segment, 0, new RowBatch(List.of(), 0));
+            stream = new PartialRowStream(slices.subList(index, slices.size()), columns);
         }
         // After a failure, the next read opens another stream.
-        position = null;
-        while (current.endRow < endRow) {
-            RowBatch rows =
-                    Objects.requireNonNull(Objects.requireNonNull(stream).readBatch());
-            current = new Position(segment, current.endRow + rows.rowCount(), rows);
-        }
-        position = current;
-        return current.rows;
+        rows = null;
+        sliceIndex = index;
+        rows = Objects.requireNonNull(stream.readBatch());
+        return rows;
     }
 
     @Override
     public void close() {
-        position = null;
+        rows = null;
         if (stream != null) {
             stream.close();
             stream = null;
@@ -81,24 +80,21 @@ public final class SegmentWindows implements AutoCloseable {
     }
 
     private final class Window implements MemoryRows {
-        private final SegmentData segment;
-        private final int startRow;
-        private final int rowCount;
+        private final int index;
 
-        Window(SegmentData segment, int startRow, int rowCount) {
-            this.segment = segment;
-            this.startRow = startRow;
-            this.rowCount = rowCount;
+        Window(int index) {
+            this.index = index;
         }
 
         @Override
         public long getFirstRowId() {
-            return segment.getFirstRowId() + startRow;
+            return slices.get(index).segment().getFirstRowId()
+                    + slices.get(index).startPosition();
         }
 
         @Override
         public int getRowCount() {
-            return rowCount;
+            return slices.get(index).rowCount();
         }
 
         @Override
@@ -113,12 +109,12 @@ public final class SegmentWindows implements AutoCloseable {
 
         @Override
         public long getSizeBytes() {
-            return (long) Long.BYTES * rowCount * columns.size();
+            return (long) Long.BYTES * getRowCount() * columns.size();
         }
 
         @Override
         public ColumnVector getColumn(ColumnDefinition column) {
-            return readWindow(segment, startRow + rowCount).getColumn(columns.indexOf(column));
+            return readWindow(index).getColumn(columns.indexOf(column));
         }
     }
 }

@@ -18,7 +18,7 @@ interface StoredValues {
 
     boolean storesValue(int rowIndex, int columnId);
 
-    /** Returns {@code columns}, each of which some row stores, with NULL for the inherited values. */
+    /** Returns {@code columns} with NULL for the inherited values. */
     RowBatch readValues(List<ColumnDefinition> columns);
 
     /** Rows in memory. */

@@ -13,11 +13,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /** A temporary file of vectors. It has no name, so its space is released when it is closed or the process ends. One thread at a time uses it. */
 final class VectorSpill implements AutoCloseable {
-    record Entry(SqlType type, long offset, int length, int crc32c) {}
+    private record Entry(SqlType type, long offset, int length, int crc32c) {}
 
     private final RandomAccessFile file;
     private long sizeBytes;
@@ -32,7 +33,8 @@ final class VectorSpill implements AutoCloseable {
         }
     }
 
-    Entry writeVector(ColumnVector vector) {
+    /** Returns the reader of {@code vector}. */
+    Supplier<ColumnVector> writeVector(ColumnVector vector) {
         byte[] bytes = RowBatchEncoding.encodeUncompressedRows(new RowBatch(List.of(vector), vector.size()))
                 .toByteArray();
         Entry entry = new Entry(vector.getType(), sizeBytes, bytes.length, computeChecksum(bytes));
@@ -43,10 +45,10 @@ final class VectorSpill implements AutoCloseable {
             throw createWriteError(exception);
         }
         sizeBytes += bytes.length;
-        return entry;
+        return () -> readVector(entry);
     }
 
-    ColumnVector readVector(Entry entry) {
+    private ColumnVector readVector(Entry entry) {
         byte[] bytes = new byte[entry.length];
         try {
             file.seek(entry.offset);

@@ -17,6 +17,7 @@ import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowList;
+import io.wharf.table.partial.PartialRowStream;
 import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.ObjectReference;
 import java.io.UncheckedIOException;
@@ -395,8 +396,8 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public RowStream readColumns(List<ColumnDefinition> columns) {
-        if (partialRows != null && inheritsAnyColumn(columns)) {
-            return partialRows.readColumns(this, columns);
+        if (inheritsAnyColumn(columns)) {
+            return new PartialRowStream(this, columns);
         }
         List<ColumnDefinition> storedColumns =
                 columns.stream().filter(this::storesColumn).toList();
