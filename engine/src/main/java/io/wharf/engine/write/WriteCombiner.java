@@ -29,7 +29,10 @@ final class WriteCombiner {
     /** Bounds the time for which the first transaction of a batch waits for the others. */
     private static final int MAX_BATCH_ROW_COUNT = 20_000;
 
-    /** A transaction leaves the queue after this time without a commit, so that it is not queued silently behind a stalled owner. */
+    /** 
+ * A transaction leaves the queue after this time without a commit or a staged transaction, so that it is not queued silently behind a stalled owner.
+ * Behind a leader that is only slow it stays, since those that leave conflict with the leader and with each other.
+ */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -62,7 +65,7 @@ final class WriteCombiner {
     private final long tableId;
     private final ConflictBackoff backoff;
     private final CombinerQueue<Request> queue;
-    private volatile long lastCommitNanos = System.nanoTime();
+    private volatile long lastProgressNanos = System.nanoTime();
 
     WriteCombiner(Database database, long tableId, int maxCommitsInFlight) {
         this.tableId = tableId;
@@ -114,7 +117,7 @@ final class WriteCombiner {
                 }
             } while (!cancellation.isCancelled()
                     && !database.hasUndecidedCommit()
-                    && Math.min(System.nanoTime() - startNanos, System.nanoTime() - lastCommitNanos)
+                    && Math.min(System.nanoTime() - startNanos, System.nanoTime() - lastProgressNanos)
                             < STALL_TIMEOUT.toNanos());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -132,7 +135,7 @@ final class WriteCombiner {
             backoff.awaitStart();
             long version = commitBatch(batch);
             signal = new Finished(version);
-            lastCommitNanos = System.nanoTime();
+            lastProgressNanos = System.nanoTime();
             queue.recordBatch(countRows(batch), System.nanoTime() - startNanos);
             backoff.recordCommit(version);
         } catch (RuntimeException e) {
@@ -172,6 +175,7 @@ final class WriteCombiner {
             workspace = Workspace.begin(state);
             for (Request request : batch) {
                 workspace = runRequest(request, workspace);
+lastProgressNanos = System.nanoTime();
             }
         }
         int rowCount = countRows(batch);
@@ -184,6 +188,7 @@ final class WriteCombiner {
             batch.add(request);
             rowCount += request.rowCount;
             workspace = runRequest(request, workspace);
+lastProgressNanos = System.nanoTime();
         }
     }
 
