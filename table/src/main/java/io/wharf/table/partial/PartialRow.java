@@ -42,7 +42,7 @@ public record PartialRow(
         long sizeBytes = OVERHEAD_BYTES * rows.size();
         for (PartialRow row : rows) {
             for (Object value : row.values) {
-                sizeBytes += ValueSizes.estimateSizeBytes(value);
+                sizeBytes += value instanceof Long ? ValueSizes.BOXED_VALUE_BYTES : ValueSizes.estimateSizeBytes(value);
             }
         }
         return sizeBytes;

@@ -4,6 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.partial.PartialRowStream.Slice;
@@ -99,7 +100,9 @@ public final class SegmentWindows implements AutoCloseable {
 
         @Override
         public Object getBufferIdentity() {
-            return this;
+            // The first windows of one file are prefixes of each other, so later scans can use a cached copy.
+            Slice slice = slices.get(index);
+            return slice.startPosition() == 0 && slice.segment() instanceof DataFile ? slice.segment() : this;
         }
 
         @Override

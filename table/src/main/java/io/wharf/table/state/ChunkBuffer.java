@@ -90,7 +90,7 @@ final class ChunkBuffer {
     long measureHeapBytes() {
         long heapBytes = 0;
         for (Column column : columns) {
-            heapBytes += column.measureContent(ColumnVector::getSizeBytes, LazyVector::getHeapBytes);
+            heapBytes += column.measureContent(ColumnVector::getSizeBytes);
         }
         return heapBytes;
     }
@@ -125,6 +125,11 @@ final class ChunkBuffer {
         @Override
         LazyVector detachBatch(LazyVector batch) {
             return batch.detachVector();
+        }
+
+        @Override
+        long measureBatch(LazyVector batch) {
+            return batch.getHeapBytes();
         }
     }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -44,8 +45,12 @@ abstract class DeferredAppender<B, V> {
 
     private record Counted<T>(T content, int endRowCount) {}
 
+    /** {@code precedingBytes} is the heap size of all batches that were queued before it. */
+    private record Queued<T>(T content, int endRowCount, long precedingBytes) {}
+
     private final Usage usage;
-    private final Queue<Counted<B>> queuedBatches = new ConcurrentLinkedQueue<>();
+    private final Queue<Queued<B>> queuedBatches = new ConcurrentLinkedQueue<>();
+    private final AtomicLong totalQueuedBytes = new AtomicLong();
     private final ReentrantLock buildLock = new ReentrantLock();
     private volatile @Nullable Counted<V> built;
 
@@ -77,6 +82,10 @@ abstract class DeferredAppender<B, V> {
         return batch;
     }
 
+    long measureBatch(B batch) {
+        return 0;
+    }
+
     final void appendBatch(B batch, int batchRowCount) {
         int builtRowCount = countRows(built);
         queuedBatchCount = builtRowCount == rowCount ? 1 : queuedBatchCount + 1;
@@ -92,7 +101,8 @@ abstract class DeferredAppender<B, V> {
                 buildLock.unlock();
             }
         } else {
-            queuedBatches.add(new Counted<>(detachBatch(batch), rowCount));
+            B detached = detachBatch(batch);
+            queuedBatches.add(new Queued<>(detached, rowCount, totalQueuedBytes.getAndAdd(measureBatch(detached))));
         }
     }
 
@@ -148,18 +158,16 @@ abstract class DeferredAppender<B, V> {
         return Objects.requireNonNull(built).content;
     }
 
-    final long measureContent(ToLongFunction<V> measureView, ToLongFunction<B> measureBatch) {
+    final long measureContent(ToLongFunction<V> measureView) {
+        Queued<B> first = queuedBatches.peek();
         Counted<V> view = built;
         return (view == null ? 0 : measureView.applyAsLong(view.content))
-                + queuedBatches.stream()
-                        .map(Counted::content)
-                        .mapToLong(measureBatch)
-                        .sum();
+                + (first == null ? 0 : totalQueuedBytes.get() - first.precedingBytes);
     }
 
     private void buildQueuedBatches(int minRowCount) {
         while (countRows(built) < minRowCount) {
-            Counted<B> batch = queuedBatches.element();
+            Queued<B> batch = queuedBatches.element();
             publishBatch(batch.content, batch.endRowCount);
             queuedBatches.remove();
         }

@@ -285,8 +285,11 @@ final class DataFileWriter implements AutoCloseable {
         }
         files.add(encoding.thenCombine(
                         indexing,
-                        (descriptor, keyIndex) ->
-                                (keyIndex.isEmpty() ? descriptor : descriptor.setKeyIndex(keyIndex.get())).build())
+                        (descriptor, keyIndex) -> (keyIndex.isEmpty()
+                                        ? descriptor
+                                        : descriptor.setKeyIndex(keyIndex.get()))
+                                .setFull(sizeBytes >= MAX_FILE_MEMORY_BYTES)
+                                .build())
                 .whenComplete((_, _) -> releaseBuffer.run()));
     }
 

@@ -56,7 +56,7 @@ public final class SegmentRewriter {
             int writtenRowCount = 0;
             List<DataFileDescriptor> files = writer.finishFiles();
             for (DataFileDescriptor file : files) {
-                boolean isFull = rewrite.getOutputsCount() < files.size() - 1;
+                boolean isFull = file.getFull() || rewrite.getOutputsCount() < files.size() - 1;
                 rewrite.addOutputsBuilder()
                         .setFile(file.toBuilder().setFull(isFull))
                         .setRowIds(liveIds.sliceByRank(writtenRowCount, file.getRowCount())
