@@ -42,17 +42,18 @@ class StalledOwnerTest extends EngineTestBase {
         }
     }
 
-/** A write that leaves the queue conflicts with the others, and so draws another value. A pause of the machine can cause that too, hence the retries. */
-@Test
-void pointWritesStayQueuedBehindASlowBatch() {
-int sessionCount = 16;
-local.execute("CREATE SEQUENCE runs");
-String sql = "UPDATE accounts SET balance = balance + nextval('runs') + length(pg_sleep(0.1)) WHERE id = 1";
-local.execute(sql);
-await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
-long firstValue = Long.parseLong(local.queryValue("SELECT nextval('runs')"));
-runConcurrently(sessionCount, _ -> openSession(0).execute(sql));
-assertThat(Long.parseLong(local.queryValue("SELECT nextval('runs')"))).isEqualTo(firstValue + sessionCount + 1);
-});
-}
+    /** A write that leaves the queue conflicts with the others, and so draws another value. A pause of the machine can cause that too, hence the retries. */
+    @Test
+    void pointWritesStayQueuedBehindASlowBatch() {
+        int sessionCount = 16;
+        local.execute("CREATE SEQUENCE runs");
+        String sql = "UPDATE accounts SET balance = balance + nextval('runs') + length(pg_sleep(0.1)) WHERE id = 1";
+        local.execute(sql);
+        await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
+            long firstValue = Long.parseLong(local.queryValue("SELECT nextval('runs')"));
+            runConcurrently(sessionCount, _ -> openSession(0).execute(sql));
+            assertThat(Long.parseLong(local.queryValue("SELECT nextval('runs')")))
+                    .isEqualTo(firstValue + sessionCount + 1);
+        });
+    }
 }

@@ -29,10 +29,10 @@ final class WriteCombiner {
     /** Bounds the time for which the first transaction of a batch waits for the others. */
     private static final int MAX_BATCH_ROW_COUNT = 20_000;
 
-    /** 
- * A transaction leaves the queue after this time without a commit or a staged transaction, so that it is not queued silently behind a stalled owner.
- * Behind a leader that is only slow it stays, since those that leave conflict with the leader and with each other.
- */
+    /**
+     * A transaction leaves the queue after this time without a commit or a staged transaction, so that it is not queued silently behind a stalled owner.
+     * Behind a leader that is only slow it stays, since those that leave conflict with the leader and with each other.
+     */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -175,7 +175,7 @@ final class WriteCombiner {
             workspace = Workspace.begin(state);
             for (Request request : batch) {
                 workspace = runRequest(request, workspace);
-lastProgressNanos = System.nanoTime();
+                lastProgressNanos = System.nanoTime();
             }
         }
         int rowCount = countRows(batch);
@@ -188,7 +188,7 @@ lastProgressNanos = System.nanoTime();
             batch.add(request);
             rowCount += request.rowCount;
             workspace = runRequest(request, workspace);
-lastProgressNanos = System.nanoTime();
+            lastProgressNanos = System.nanoTime();
         }
     }
 

@@ -65,7 +65,25 @@ public final class PrimaryKeyRuns {
 
     /** The same for {@code keyCount} keys, which can also be merged with the key indexes of all files, on all cores. */
     public static @Nullable StoredIndex findIndexForBulkSearch(TableState table, long keyCount) {
-        return keyCount * MIN_ROWS_PER_BULK_KEY < table.getRowCount() ? findSearchedIndex(table) : null;
+        StoredIndex index = keyCount * MIN_ROWS_PER_BULK_KEY < table.getRowCount() ? findSearchedIndex(table) : null;
+        return index == null || doKeyIndexesFit(table) ? null : index;
+    }
+
+    /** Unlike {@link #exceedsCache}, it uses the real sizes, which are a fifth of the estimate for ascending integers. */
+    private static boolean doKeyIndexesFit(TableState table) {
+        return table.getTree().size() <= MAX_SEARCHED_FILE_COUNT
+                && table.getSegments().stream()
+                                .mapToLong(segment -> segment.data() instanceof StoredFile file
+                                        ? file.getDescriptor()
+                                                .getKeyIndex()
+                                                .getObject()
+                                                .getSizeBytes()
+                                        : 0)
+                                .sum()
+                        <= Objects.requireNonNull(findStorage(table))
+                                        .getOptions()
+                                        .cacheCapacityBytes()
+                                / CACHE_DIVISOR;
     }
 
     private static @Nullable TableStorage findStorage(TableState table) {
