@@ -217,6 +217,14 @@ class UniqueIndexTest extends StoredIndexTestBase {
     }
 
     @Test
+    void checksAGeneratedKeyThatAnUpdateDoesNotAssign() {
+        local.execute(
+                "CREATE TABLE tags (id int PRIMARY KEY, name text, slug text GENERATED ALWAYS AS (lower(name)) STORED UNIQUE)");
+        local.execute("INSERT INTO tags VALUES (1, 'a'), (2, 'b')");
+        local.expectError("UPDATE tags SET name = 'A' WHERE id = 2", "23505");
+    }
+
+    @Test
     void requiresSelectForOnConflict() {
         local.execute("CREATE USER inserter; GRANT INSERT ON users TO inserter");
         TestSession session = openSession(0, "inserter");

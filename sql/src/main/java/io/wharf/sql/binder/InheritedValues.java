@@ -77,7 +77,10 @@ final class InheritedValues {
      */
     static Map<Integer, Expression> selectColumns(
             TableDefinition table, int minColumnCount, IntFunction<Optional<Expression>> storedValues) {
-        if (table.columns().size() < minColumnCount) {
+        // A generated key can change although no statement assigns it.
+        if (table.columns().size() < minColumnCount
+                || table.primaryKey().stream()
+                        .anyMatch(index -> table.columns().get(index).generation() != null)) {
             return Map.of();
         }
         BitSet indexedIds = table.getIndexedColumnIds();

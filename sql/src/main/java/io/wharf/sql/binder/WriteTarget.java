@@ -295,8 +295,9 @@ final class WriteTarget {
                 && IntStream.range(0, oldRow.size())
                         .filter(index ->
                                 uniqueIds.contains(table.columns().get(index).id()))
-                        .allMatch(index ->
-                                newRows.stream().allMatch(row -> row.get(index).equals(oldRow.get(index))));
+                        .allMatch(index -> table.columns().get(index).generation() == null
+                                && newRows.stream()
+                                        .allMatch(row -> row.get(index).equals(oldRow.get(index))));
     }
 
     boolean keepsUniqueKeys() {

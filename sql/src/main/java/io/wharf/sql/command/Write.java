@@ -51,7 +51,16 @@ public record Write(
     /** Returns this write without {@code replacesKeys}, so that the writer checks each new key. */
     public Write withKeyChecks() {
         return new Write(
-                kind, table, changes, repeatPolicy, returning, keys, false, arbiterNames, inheritedColumnIndexes);
+                kind,
+                table,
+                changes,
+                repeatPolicy,
+                returning,
+                keys,
+                false,
+                arbiterNames,
+                inheritedColumnIndexes,
+                false);
     }
 
     public enum Kind {
