@@ -2,16 +2,27 @@ package io.wharf.common.admission;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Decides from a queue's delay which requests to refuse. A burst or a stall raises the delay briefly, and refuses nothing.
- * A delay that persists starts an overload, which lasts until the delay has stayed within its target. See
+ * A delay that persists while the queue gets no shorter starts an overload, which lasts until the delay has stayed within its target. See
  * journal/admission.md. Thread-safe and lock-free: every request passes through it, and on a busy node all of them would
  * block behind a preempted lock holder.
  */
 public final class OverloadDetector {
-    private static final long ONSET_NANOS = Duration.ofSeconds(2).toNanos();
+    /** How long a delay must persist in a queue that only its own load can lengthen. */
+    static final Duration LOAD_ONSET = Duration.ofMillis(500);
+
+    /** The same if a stall may be the cause: in a queue that depends on other nodes, or after a pause of this process. */
+    private static final Duration STALL_ONSET = Duration.ofSeconds(2);
+
+    private static final long PAUSE_RECOVERY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** A queue is draining each time that its length falls to this share of the previous such length, or at first of its peak. */
+    private static final double DRAIN_FACTOR = 0.95;
+
     private static final long WARMUP_ONSET_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** The overload delay and the target delay during the warm-up. */
@@ -30,15 +41,30 @@ public final class OverloadDetector {
             boolean excessive,
             long lastSampleNanos,
             long excessiveNanos,
+            int referenceCount,
+            boolean hasDrained,
             boolean overloaded,
             long overloadStartNanos,
             long lastAboveTargetNanos) {}
 
     private final DelayLimits limits;
-    private final AtomicReference<State> state = new AtomicReference<>(new State(0, 0, 0, false, 0, 0, false, 0, 0));
+    private final Duration onset;
+    private final AtomicReference<State> state =
+            new AtomicReference<>(new State(0, 0, 0, false, 0, 0, 0, false, false, 0, 0));
+    private volatile OptionalLong pauseEndNanos = OptionalLong.empty();
 
+    /** Creates the detector of a queue that depends on other nodes or processes. */
     public OverloadDetector(DelayLimits limits) {
+        this(limits, STALL_ONSET);
+    }
+
+    OverloadDetector(DelayLimits limits, Duration onset) {
         this.limits = limits;
+        this.onset = onset;
+    }
+
+    void recordPause(long endNanos) {
+        pauseEndNanos = OptionalLong.of(endNanos);
     }
 
     /** Records the state of the queue at {@code nowNanos}. */
@@ -61,6 +87,12 @@ public final class OverloadDetector {
         return Objects.requireNonNull(state.get()).overloaded;
     }
 
+    private long getOnsetNanos(long nowNanos) {
+        OptionalLong endNanos = pauseEndNanos;
+        return (endNanos.isPresent() && nowNanos - endNanos.getAsLong() < PAUSE_RECOVERY_NANOS ? STALL_ONSET : onset)
+                .toNanos();
+    }
+
     /** Of concurrent samples, only one is stored. */
     private State updateState(long nowNanos, int waitingCount, long delayNanos) {
         State previous = Objects.requireNonNull(state.get());
@@ -73,9 +105,22 @@ public final class OverloadDetector {
                 < limits.warmupDuration().toNanos();
         long targetNanos = warmingUp ? WARMUP_DELAY_NANOS : limits.targetDelay().toNanos();
         excessive &= !warmingUp || delayNanos > WARMUP_DELAY_NANOS;
-        long excessiveNanos = excessive && previous.excessive
-                ? previous.excessiveNanos + Math.min(nowNanos - previous.lastSampleNanos, MAX_SAMPLE_NANOS)
-                : 0;
+        long elapsedNanos = Math.max(0, nowNanos - previous.lastSampleNanos);
+        long onsetNanos = warmingUp ? WARMUP_ONSET_NANOS : getOnsetNanos(nowNanos);
+        // Time below the overload delay is subtracted, so that a brief decrease does not restart the onset.
+        long excessiveNanos = Math.clamp(
+                previous.excessiveNanos
+                        + (excessive && previous.excessive ? Math.min(elapsedNanos, MAX_SAMPLE_NANOS) : -elapsedNanos),
+                0,
+                onsetNanos);
+        boolean persists = excessiveNanos > 0 || (excessive && previous.excessive);
+        boolean drains = persists && waitingCount <= DRAIN_FACTOR * previous.referenceCount;
+        boolean hasDrained = drains || (persists && previous.hasDrained);
+        // Once it has fallen, the reference never rises, so a fluctuating length cannot defer the overload for ever.
+        int referenceCount = drains || !persists
+                ? waitingCount
+                : hasDrained ? previous.referenceCount : Math.max(previous.referenceCount, waitingCount);
+        excessiveNanos = drains ? 0 : excessiveNanos;
         boolean staysOverloaded = previous.overloaded && nowNanos - previous.lastAboveTargetNanos < RECOVERY_NANOS;
         State next = new State(
                 sampleCount,
@@ -84,7 +129,9 @@ public final class OverloadDetector {
                 excessive,
                 nowNanos,
                 excessiveNanos,
-                staysOverloaded || excessiveNanos >= (warmingUp ? WARMUP_ONSET_NANOS : ONSET_NANOS),
+                referenceCount,
+                hasDrained,
+                staysOverloaded || (excessive && excessiveNanos == onsetNanos),
                 staysOverloaded ? previous.overloadStartNanos : nowNanos,
                 delayNanos > targetNanos ? nowNanos : previous.lastAboveTargetNanos);
         state.compareAndSet(previous, next);

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  */
 public final class ReadAdmission {
     private static final DelayLimits LIMITS =
-            new DelayLimits(16, Duration.ofSeconds(1), Duration.ofMillis(500), Duration.ZERO, Duration.ofSeconds(1));
+            new DelayLimits(16, Duration.ofSeconds(1), Duration.ofMillis(500), DelayLimits.INTERACTIVE.warmupDuration(), Duration.ofSeconds(1));
 
     private final String resource;
 

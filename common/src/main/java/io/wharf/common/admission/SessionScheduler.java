@@ -25,6 +25,9 @@ public final class SessionScheduler {
     static final long LONG_RUN_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final long LONG_REQUEST_OFFSET_NANOS = Duration.ofMillis(50).toNanos();
+    /** A longer time between two runs of the monitor is a pause of the process. */
+    private static final long MIN_PAUSE_NANOS = Duration.ofMillis(150).toNanos();
+
     private static final int REFUSAL_CREDITS_PER_REQUEST = 2;
     private static final int MAX_REFUSAL_CREDITS = 20_000;
 
@@ -44,18 +47,25 @@ public final class SessionScheduler {
     /** The part of {@link #slowRunNanos} of the requests that run in order of arrival. */
     private final AtomicLong orderedRunNanos = new AtomicLong();
 
+    /** How long the latest new request that passed through the queue has waited. */
+    private volatile long lastDelayNanos;
+
+    /** Confined to the monitor thread. */
+    private long lastMonitorNanos = System.nanoTime();
+
     SessionScheduler(int coreCount, DelayLimits limits) {
         this.coreCount = coreCount;
         this.limits = limits;
         this.fastPool = new CarrierPool("session-carrier", coreCount);
         this.slowPool = new CarrierPool("slow-session-carrier", coreCount);
-        this.fastDetector = new OverloadDetector(limits);
-        this.slowDetector = new OverloadDetector(limits);
+        this.fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
+        this.slowDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         long periodNanos = CarrierPool.TIME_SLICE.toNanos();
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("session-monitor").daemon().factory())
                 .scheduleWithFixedDelay(
                         FatalErrors.guardTask(() -> {
+                            detectPause();
                             fastPool.monitorCarriers();
                             slowPool.monitorCarriers();
                         }),
@@ -71,8 +81,8 @@ public final class SessionScheduler {
 
     /** Discards the delays and run times of all earlier requests. */
     public void resetAdmission() {
-        fastDetector = new OverloadDetector(limits);
-        slowDetector = new OverloadDetector(limits);
+        fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
+        slowDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         history = new RunTimeHistory();
     }
 
@@ -85,7 +95,28 @@ public final class SessionScheduler {
     }
 
     void submitNewRequest(Runnable continuation, long arrivalNanos) {
-        fastPool.submitContinuation(continuation, arrivalNanos + NEW_REQUEST_OFFSET_NANOS);
+        fastPool.submitContinuation(
+                () -> {
+                    lastDelayNanos = System.nanoTime() - arrivalNanos;
+                    continuation.run();
+                },
+                arrivalNanos + NEW_REQUEST_OFFSET_NANOS);
+    }
+
+    /** Returns whether the backlog that started an overload still waits, so that a new request would be refused behind it. */
+    boolean refusesOnArrival() {
+        return lastDelayNanos > limits.overloadDelay().toNanos()
+                && fastPool.getWaitingCount() > limits.guaranteedWaitingCount()
+                && fastDetector.isOverloaded();
+    }
+
+    private void detectPause() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastMonitorNanos > MIN_PAUSE_NANOS) {
+            fastDetector.recordPause(nowNanos);
+            slowDetector.recordPause(nowNanos);
+        }
+        lastMonitorNanos = nowNanos;
     }
 
     static boolean isSlow(long runNanos) {

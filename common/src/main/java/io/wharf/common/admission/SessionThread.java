@@ -37,6 +37,7 @@ public final class SessionThread {
 
     private long arrivalNanos;
     private long delayNanos;
+    private boolean refusedOnArrival;
     private long intervalStartNanos;
     private long intervalStartCpuNanos;
     private int historySlot = NO_SLOT;
@@ -74,7 +75,7 @@ public final class SessionThread {
             yieldCarrier();
         }
         awaitsRequest = false;
-        return scheduler.tryAdmitNewRequest(arrivalNanos, delayNanos);
+        return !refusedOnArrival && scheduler.tryAdmitNewRequest(arrivalNanos, delayNanos);
     }
 
     /**
@@ -117,6 +118,7 @@ public final class SessionThread {
         expectedNanos = 0;
         arrivalNanos = intervalStartNanos;
         delayNanos = 0;
+        refusedOnArrival = false;
         awaitsRequest = !continues;
     }
 
@@ -168,6 +170,11 @@ public final class SessionThread {
         } else if (awaitsRequest) {
             awaitsRequest = false;
             arrivalNanos = System.nanoTime();
+            refusedOnArrival = scheduler.refusesOnArrival();
+            if (refusedOnArrival) {
+                scheduler.submitStartedRequest(() -> runInterval(continuation), arrivalNanos, 0, 0);
+                return;
+            }
             scheduler.submitNewRequest(
                     () -> {
                         delayNanos = System.nanoTime() - arrivalNanos;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class OverloadDetectorTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final OverloadDetector detector = new OverloadDetector(DelayLimits.INTERACTIVE);
+    private OverloadDetector detector = new OverloadDetector(DelayLimits.INTERACTIVE);
     private long nowNanos;
 
     @Test
@@ -27,7 +27,8 @@ class OverloadDetectorTest {
 
     @Test
     void admitsWhileAnotherThreadHoldsItsMonitor() throws Exception {
-        synchronized (detector) {
+        OverloadDetector monitor = detector;
+        synchronized (monitor) {
             assertThat(CompletableFuture.supplyAsync(() -> detector.tryAdmit(0, 0, 0, 0))
                             .get(30, TimeUnit.SECONDS))
                     .isTrue();
@@ -61,6 +62,47 @@ class OverloadDetectorTest {
         assertThat(countRefusals(5000, 10, 150)).isEqualTo(5000);
         assertThat(countRefusals(2000, 10, 90)).isZero();
         assertThat(countRefusals(5000, 2000, 150)).isZero();
+    }
+
+    @Test
+    void admitsWhileABacklogDrains() {
+        useWarmCoreQueue();
+        for (int waitingCount = 2000; waitingCount > 0; waitingCount--) {
+            assertThat(countRefusals(3, waitingCount, waitingCount / 2)).isZero();
+        }
+    }
+
+    @Test
+    void refusesWithinASecondIfTheLengthOnlyFluctuates() {
+        useWarmCoreQueue();
+        for (int index = 0; index < 10; index++) {
+            countRefusals(50, 600, 300);
+            countRefusals(50, 400, 300);
+        }
+        assertThat(countRefusals(100, 600, 300)).isEqualTo(100);
+    }
+
+    @Test
+    void refusesWithinASecondIfTheDelayIsMostlyExcessive() {
+        useWarmCoreQueue();
+        for (int index = 0; index < 10; index++) {
+            countRefusals(90, 600, 250);
+            countRefusals(10, 600, 190);
+        }
+        assertThat(countRefusals(90, 600, 250)).isEqualTo(90);
+    }
+
+    @Test
+    void admitsTheBacklogOfAPauseForTwoSeconds() {
+        useWarmCoreQueue();
+        detector.recordPause(nowNanos);
+        assertThat(countRefusals(2000, 2000, 300)).isZero();
+        assertThat(countRefusals(1000, 2000, 300)).isPositive();
+    }
+
+    private void useWarmCoreQueue() {
+        detector = new OverloadDetector(DelayLimits.INTERACTIVE, OverloadDetector.LOAD_ONSET);
+        countRefusals(20_000, 0, 0);
     }
 
     /** Starts one request each millisecond, after it has waited for {@code delayMillis}. */

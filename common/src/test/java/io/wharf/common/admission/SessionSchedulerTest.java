@@ -52,7 +52,22 @@ class SessionSchedulerTest {
                 session.finishRequest(false);
             });
         }
-        assertThat(Duration.ofNanos(refusalNanos.join() - startNanos)).isGreaterThan(Duration.ofSeconds(2));
+        assertThat(Duration.ofNanos(refusalNanos.join() - startNanos)).isGreaterThan(OverloadDetector.LOAD_ONSET);
+    }
+
+    @Test
+    void refusesANewRequestAheadOfTheBacklog() {
+        CompletableFuture<Long> firstRefusalDelayNanos = new CompletableFuture<>();
+        for (int index = 0; index < 200; index++) {
+            startSession(session -> {
+                if (!session.tryAdmitRequest()) {
+                    firstRefusalDelayNanos.complete(session.getDelayNanos());
+                }
+                occupyCarrier(1);
+                session.finishRequest(false);
+            });
+        }
+        assertThat(firstRefusalDelayNanos.join()).isZero();
     }
 
     @Test
