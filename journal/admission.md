@@ -85,6 +85,30 @@ In one run of 25 s, 400 always-busy clients upserted 500 hot keys each. They com
 clients, and got 18,098 refusals. The median was 142 ms, and p99 1.1 s over the whole run, whose first 2 s refuse nothing. Goodput misses
 90%. A refused statement has already been received and decoded, and the client shared the node's 8 cores.
 
+## A shorter onset
+
+Waiting for 2 s told a burst from an overload, but the backlog of those 2 s then took as long again, and the first refusals waited behind it.
+
+- **A queue that gets shorter is no overload.** That tells a burst apart, so the queues for a core wait only 0.5 s. The others keep 2 s, because a stall of storage lengthens them too.
+  So do all after a pause of the process, whose backlog may wait unseen in the clients' pools.
+- **Refusal on arrival** while the first backlog is served. Refusing that backlog itself was rejected by reasoning: it may be a burst that drains slowly.
+- **A brief decrease of the delay is subtracted.** It used to restart the onset. With only the first two changes, COPY was still first refused in the fifth second.
+
+A node with C1 alone had one core of a busy machine. 600 pgjdbc connections sent twice its measured capacity for 8 s, open loop, without retries. A request without a free connection was dropped.
+
+| | Before, one run | After |
+|---|---|---|
+| Queries of 3 ms: the second of the first refusal | 5th | 1st |
+| Median time of those refusals, ms | 1,026 | 2 |
+| Worst p99 of a second's admitted queries, ms | 2,427 | 973 |
+| From which second that p99 is under 120 ms | 6th | 3rd |
+| Goodput from then, as a share of the capacity | 78% | 98% |
+| COPY of 200 rows: the second of the first refusal | 5th | 2nd, 4th, 3rd |
+| Its goodput after that second | 83% | 78%, 145%, 92% |
+
+The queries ran once, and COPY three times. The shares are mostly noise: the capacity of COPY varied from 1,187 to 2,131 a second. Its pool bounds its delay near the threshold
+of 200 ms, and its p99 reached 300 ms in single seconds of the overload. In all four runs, a burst of 600 requests and a pause of 1 s at half of the capacity caused no refusal.
+
 ## Not done
 
 - The wait for a core before a request is read does not count towards `statement_timeout`, and parsing, binding and execution

@@ -13,6 +13,8 @@ pgjdbc clients send them COPY, inserts, upserts, bulk MERGEs and queries on a ta
 - **Not during an outage.** A cold node that serves is better than none. The topology and a connection to a peer decide.
 - **Mostly small batches.** The JVM compiles by call counts, and a statement's methods are called far less often than a row's.
 - **A fixed duration.** The compilers are still busy after 25 s, so their idleness is no usable end.
+- **Wrong guess: the memory pool's weak references release the private caches.** Under ZGC, the private nodes stayed in a heap of 120 to 140 MB, although a dump showed no strong
+  path to them. `HeapMonitor` reads the references every 100 ms, which marks their referents during a concurrent cycle. They are now unregistered.
 - A temporary database in the real cluster was rejected by reasoning: it would load the store and the other groups, and a crash would leave it behind.
   The price is that the store's client and the storage nodes stay cold.
 
@@ -35,6 +37,7 @@ of both nodes after 2 s. No answer was wrong.
 
 *Cache* is Java 25's ahead-of-time cache of 72 MB, trained on 20 s of the warm-up. *Compilers* is `CICompilerCount=6`. *No traps* is `PerMethodTrapLimit=0` with `PerBytecodeTrapLimit=0`.
 
+- **The default of 20 s** lies between the measured durations, and was not timed itself.
 - **The cache is not adopted.** It holds profiles but no machine code, so it alone leaves a stall of seconds. With it the warm-up completed 20 to 60% more requests, which
   the latencies did not show. It would add a training run to each build.
 - **Wrong guess: more compiler threads, or no speculation, would end the stall.** Neither showed a gain, and neither is adopted.

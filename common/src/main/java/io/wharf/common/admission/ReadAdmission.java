@@ -13,8 +13,12 @@ import java.util.function.Supplier;
  * number that run and the rate at which they end. Thread-safe.
  */
 public final class ReadAdmission {
-    private static final DelayLimits LIMITS =
-            new DelayLimits(16, Duration.ofSeconds(1), Duration.ofMillis(500), DelayLimits.INTERACTIVE.warmupDuration(), Duration.ofSeconds(1));
+    private static final DelayLimits LIMITS = new DelayLimits(
+            16,
+            Duration.ofSeconds(1),
+            Duration.ofMillis(500),
+            DelayLimits.INTERACTIVE.warmupDuration(),
+            Duration.ofSeconds(1));
 
     private final String resource;
 

@@ -52,6 +52,11 @@ final class CacheRevoker {
         }
     }
 
+    MemoryPool.CacheScope openScope() {
+        List<Registration<?>> earlierRegistrations = List.copyOf(registrations);
+        return () -> registrations.retainAll(earlierRegistrations);
+    }
+
     long getSizeBytes(MemoryUse use) {
         return registrations.stream()
                 .filter(registration -> registration.use == use)

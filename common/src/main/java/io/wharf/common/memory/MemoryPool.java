@@ -31,6 +31,12 @@ public final class MemoryPool {
     /** A full pool still grants this fraction of each share, so that small requests continue. */
     private static final int GUARANTEE_DIVISOR = 16;
 
+    /** Closing it unregisters the caches that any thread has registered since it was opened. */
+    public interface CacheScope extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     private final long heapBytes;
     private final long capacityBytes;
     private final long reserveBytes;
@@ -69,11 +75,15 @@ public final class MemoryPool {
 
     /**
      * Lets the pool lower the capacity of {@code cache} from {@code maxBytes}, and raise it again. The reference to the cache is
-     * weak, so there is nothing to unregister.
+     * weak, but a concurrent collector retains it while a {@link HeapMonitor} reads it; see {@link #openCacheScope}.
      */
     public void registerCache(MemoryUse use, long maxBytes, RevocableMemory cache) {
         requireRevocable(use, true);
         caches.registerCache(use, maxBytes, cache, RevocableMemory::getHeapBytes, RevocableMemory::setHeapCapacity);
+    }
+
+    public CacheScope openCacheScope() {
+        return caches.openScope();
     }
 
     /** Registers and returns {@code cache}, whose weights and maximum weight must be in bytes. */

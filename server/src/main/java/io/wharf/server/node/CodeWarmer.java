@@ -109,6 +109,7 @@ record CodeWarmer(Configuration configuration, Path directory) {
         Level previousLevel = logger.getLevel();
         logger.setLevel(Level.OFF);
         NodeRuntime runtime = new NodeRuntime();
+        runtime.addService(MemoryPool.HEAP.openCacheScope());
         try {
             Path passwordFile = Directories.resetDirectory(directory).resolve("password");
             InMemoryObjectStore store = new InMemoryObjectStore();

@@ -8,7 +8,6 @@ import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.server.config.ConfigurationFile;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -49,16 +48,8 @@ class CodeWarmerTest {
 
         assertThat(requestCount).isGreaterThan(1000);
         assertThat(directory).isEmptyDirectory();
-        // The pool refers to caches weakly.
-        assertThat(Polling.waitUntil(
-                        () -> {
-                            System.gc();
-                            return expectedBytes.entrySet().stream()
-                                    .allMatch(use -> MemoryPool.HEAP.getUsedBytes(use.getKey()) <= use.getValue());
-                        },
-                        Duration.ofSeconds(20)))
-                .as(() -> "memory use: " + readMemoryUse())
-                .isTrue();
+        expectedBytes.forEach((use, sizeBytes) ->
+                assertThat(MemoryPool.HEAP.getUsedBytes(use)).as(use.name()).isLessThanOrEqualTo(sizeBytes));
     }
 
     private static Map<MemoryUse, Long> readMemoryUse() {
