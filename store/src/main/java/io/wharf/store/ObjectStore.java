@@ -47,7 +47,7 @@ public interface ObjectStore {
     /** Returns up to {@code length} bytes from {@code offset}, or empty if the key is absent. */
     Optional<ByteString> getRange(String key, long offset, int length);
 
-    /** Like {@link #getRange} for each of {@code ranges}, concurrently. The object must never be replaced. */
+    /** Like {@link #getRange} for each of {@code ranges}, concurrently. The object must never be replaced, and may stay readable after its deletion. */
     default Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
         return ByteRanges.readConcurrently(ranges, range -> getRange(key, range.offset(), range.length()));
     }

@@ -3,6 +3,7 @@ package io.wharf.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.ObjectStore.ObjectPage;
 import io.wharf.store.ObjectStore.ObjectSummary;
 import io.wharf.store.ObjectStore.StoredObject;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +88,19 @@ public abstract class ObjectStoreContract {
         store.putObject(key, ByteString.copyFrom(content));
         assertThat(store.getRanges(key, ranges).orElseThrow())
                 .containsExactly(ByteString.copyFrom(content, 2_000_000, 50_000), ByteString.copyFrom(content, 3, 10));
+        Random random = new Random(2);
+        for (int rangeCount = 1; rangeCount <= 64; rangeCount *= 4) {
+            List<ObjectStore.Range> scattered = Stream.concat(
+                            random.ints(rangeCount, 0, content.length)
+                                    .mapToObj(offset -> new ObjectStore.Range(offset, 1 + offset % 20_000)),
+                            Stream.of(new ObjectStore.Range(content.length - 4, rangeCount)))
+                    .toList();
+            assertThat(store.getRanges(key, scattered).orElseThrow())
+                    .isEqualTo(scattered.stream()
+                            .map(range -> ByteRanges.sliceContent(
+                                    UnsafeByteOperations.unsafeWrap(content), range.offset(), range.length()))
+                            .toList());
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.cache.FileScan;
 import io.wharf.table.partial.BaseRowReader;
+import java.util.BitSet;
 import java.util.List;
 
 /** Reads data files through the node's block cache. A file that storage no longer has is error 72000. */
@@ -38,4 +39,7 @@ public interface DataFileCache {
 
     /** Lets a cache of decoded columns serve the reads from which partial rows are assembled. */
     void setBaseRowReader(BaseRowReader reader);
+
+    /** Clears some of the {@code positions} at which the LONG {@code column} is outside the range. It reads only the bounds of pages. */
+    void retainPagesInRange(DataFile file, ColumnDefinition column, long minimum, long maximum, BitSet positions);
 }

@@ -25,12 +25,14 @@ import io.wharf.bench.model.Windows;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Dimensions;
 import io.wharf.bench.shipments.Shipment;
+import io.wharf.bench.shipments.Zipf;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +64,14 @@ final class DashboardQueries {
     private final Windows windows;
     private final HotKeys hotKeys;
     private final int firstPosition;
+    private final Zipf rowAges;
     private final List<Template> templates;
     private final List<Template> weightedTemplates;
 
     /** Lookups and past windows reach {@code reachedRowCount} rows into the history. */
     DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount, boolean searchesHistory) {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
+        this.rowAges = new Zipf(model.getDataset().getHistoryEnd() - firstPosition);
         this.model = model;
         this.windows = new Windows(model);
         this.hotKeys = hotKeys;
@@ -75,16 +79,18 @@ final class DashboardQueries {
                 new Template(
                         model.getDataset().isRealistic() ? DashboardShapes.SHIPMENT_DETAILS : SHIPMENT,
                         12,
-                        random -> lookUpRows(random.nextInt(firstPosition, getNow()))),
+                        random -> lookUpRows(drawPosition(random))),
                 new Template(TRACKED_SHIPMENT, 12, this::lookUpHotKey),
                 new Template(NEW_SHIPMENT_ROUTE, 8, random -> lookUpRows(getNow() - 1 - random.nextInt(5 * MINUTE))),
                 new Template(
                         WATCH_LIST,
                         4,
-                        random -> lookUpRows(random.ints(WATCH_LIST_SIZE, firstPosition, getNow())
+                        random -> lookUpRows(IntStream.generate(() -> drawPosition(random))
+                                .limit(WATCH_LIST_SIZE)
                                 .toArray())));
-        List<Template> windowTemplates =
-                model.getDataset().isRealistic() ? new WindowQueries(windows).listTemplates() : listBaselineWindows();
+        List<Template> windowTemplates = model.getDataset().isRealistic()
+                ? new WindowQueries(model, windows).listTemplates()
+                : listBaselineWindows();
         List<Template> searches = searchesHistory ? new HistorySearches(model, windows).listTemplates() : List.of();
         List<Template> wideLookups = model.getDataset().isWide()
                 ? List.of(new Template(DashboardShapes.WIDE_SHIPMENT, 1, this::lookUpHotKey))
@@ -135,6 +141,12 @@ final class DashboardQueries {
 
     private int getNow() {
         return model.getAcknowledgedEnd();
+    }
+
+    private int drawPosition(SplittableRandom random) {
+        return model.getDataset().hasLongHistory()
+                ? getNow() - 1 - rowAges.getRank(random.nextLong())
+                : random.nextInt(firstPosition, getNow());
     }
 
     private Query lookUpRows(int... positions) {

@@ -1,5 +1,9 @@
 package io.wharf.bench.mixed;
 
+import io.wharf.bench.harness.Client;
+import io.wharf.bench.harness.Clock;
+import io.wharf.bench.harness.Group;
+import io.wharf.bench.harness.Run;
 import io.wharf.bench.mixed.DashboardQueries.Query;
 import io.wharf.bench.mixed.DashboardQueries.Template;
 import io.wharf.bench.model.Selection;
@@ -11,12 +15,13 @@ import io.wharf.bench.shipments.Dimensions;
 import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.ShipmentTables;
 import io.wharf.bench.shipments.Zipf;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** The dashboard queries that search the whole history by a secondary index. Thread-safe. */
 final class HistorySearches {
-    static final List<String> INDEXES = List.of(
+    private static final List<String> INDEXES = List.of(
             "CREATE INDEX IF NOT EXISTS by_tracking_code ON shipments (tracking_code)", ShipmentTables.CUSTOMER_INDEX);
 
     private static final Shape TRACKING_CODE = DashboardShapes.SHIPMENT
@@ -39,6 +44,15 @@ final class HistorySearches {
         this.model = model;
         this.windows = windows;
         this.rowAges = new Zipf(model.getDataset().getHistoryEnd());
+    }
+
+    static void createIndexes(Run run, String database) throws SQLException {
+        run.printProgress("Building the indexes of the searches");
+        long startTime = Clock.getNanos();
+        try (Client client = new Client(run.target(), Group.ETL, database)) {
+            client.executeStatements(INDEXES.toArray(String[]::new));
+        }
+        run.report().addValue("index_seconds", Clock.getSecondsSince(startTime));
     }
 
     List<Template> listTemplates() {

@@ -57,7 +57,7 @@ public final class MixedCommand extends WorkloadCommand {
     @Mixin
     private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
 
-    @Option(names = "--profile", description = "The form of the workload: realistic, wide or baseline.")
+    @Option(names = "--profile", description = "The form of the workload: realistic, wide, large or baseline.")
     private Profile profile = Profile.REALISTIC;
 
     @Option(names = "--uuid-keys", description = "Use random uuid primary keys instead of integers.")
@@ -107,6 +107,9 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Override
     protected void validateOptions() {
+        if (profile == Profile.LARGE) {
+            loadOptions.enableSearches();
+        }
         requireOption(
                 !(loadOptions.searchesHistory() && datasetOptions.hasRandomKeys()),
                 "--searches and --random-keys exclude each other, because tracking codes would repeat");
@@ -175,6 +178,9 @@ public final class MixedCommand extends WorkloadCommand {
         tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
         OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount, otherRowCount);
         otherDatabases.setUpDatabases(setupOptions);
+        if (setupOptions.getStep() == SetupOptions.Step.INDEX) {
+            HistorySearches.createIndexes(run, DATABASE);
+        }
         if (!setupOptions.runsWorkload()) {
             return Map.of();
         }

@@ -1,9 +1,7 @@
 package io.wharf.bench.mixed;
 
 import com.google.common.collect.Lists;
-import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
-import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.LatencyRecorder;
 import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Run;
@@ -57,6 +55,10 @@ public final class ReferenceLoad implements AutoCloseable {
             this.multiple = multiple;
         }
 
+        void enableSearches() {
+            searchesHistory = true;
+        }
+
         boolean searchesHistory() {
             return searchesHistory;
         }
@@ -99,7 +101,7 @@ public final class ReferenceLoad implements AutoCloseable {
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);
         if (options.searchesHistory) {
-            createIndexes();
+            HistorySearches.createIndexes(run, database);
         }
         run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
         this.ingest = new IngestLoad(run, database, model, hotKeys, options.multiple);
@@ -113,15 +115,6 @@ public final class ReferenceLoad implements AutoCloseable {
                 options.dashboardRowCount,
                 options.searchesHistory);
         dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
-    }
-
-    private void createIndexes() throws SQLException {
-        run.printProgress("Building the indexes of the searches");
-        long startTime = Clock.getNanos();
-        try (Client client = new Client(run.target(), Group.ETL, database)) {
-            client.executeStatements(HistorySearches.INDEXES.toArray(String[]::new));
-        }
-        run.report().addValue("index_seconds", Clock.getSecondsSince(startTime));
     }
 
     public DashboardLoad getDashboards() {

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
  */
 final class WindowQueries {
     private static final long MINUTE_MICROS = 60_000_000;
+    private static final long DAY_MICROS = 24 * 60 * MINUTE_MICROS;
     /** Customer and carrier windows stay within the 500 s of history that {@link TableModel} indexes. */
     private static final int INDEXED_MINUTES = 5;
 
@@ -70,20 +71,22 @@ final class WindowQueries {
         Query createQuery(Shape shape, long lengthMicros, SplittableRandom random);
     }
 
+    private final TableModel model;
     private final Windows windows;
 
-    WindowQueries(Windows windows) {
+    WindowQueries(TableModel model, Windows windows) {
+        this.model = model;
         this.windows = windows;
     }
 
     List<Template> listTemplates() {
         return List.of(
                 createSlidingWindow(CUSTOMER_TOTALS, 10, INDEXED_MINUTES, this::selectCustomer),
-                createPastMinute(DashboardShapes.CUSTOMER_STATUSES, 8),
+                createPastPeriod(DashboardShapes.CUSTOMER_STATUSES, 8),
                 createSlidingWindow(CUSTOMER_MINUTES, 6, INDEXED_MINUTES, this::selectCustomer),
-                createPastMinute(DashboardShapes.CUSTOMER_CARRIERS, 5),
+                createPastPeriod(DashboardShapes.CUSTOMER_CARRIERS, 5),
                 createSlidingWindow(CUSTOMER_LATEST, 10, INDEXED_MINUTES, this::selectCustomer),
-                createPastMinute(DashboardShapes.CUSTOMER_TOP_CHARGES, 5),
+                createPastPeriod(DashboardShapes.CUSTOMER_TOP_CHARGES, 5),
                 createSlidingWindow(RECENT_STATUSES, 6, 15, this::selectAllRows),
                 createSlidingWindow(RECENT_REGIONS, 4, 15, this::selectAllRows),
                 createSlidingWindow(RECENT_CHANNELS, 2, 5, this::selectAllRows),
@@ -104,19 +107,31 @@ final class WindowQueries {
         return new Template(shape, weight, random -> factory.createQuery(shape, minutes * MINUTE_MICROS - 1, random));
     }
 
-    /** Selects a calendar minute, so that busy customers repeat their parameters. */
-    private Template createPastMinute(Shape shape, int weight) {
+    /** Selects a calendar minute, or a day of a long history, so that busy customers repeat their parameters. */
+    private Template createPastPeriod(Shape shape, int weight) {
         return new Template(shape, weight, random -> {
             int customerId = DashboardQueries.drawCustomer(random);
-            long end = (Math.floorDiv(WallClock.getCurrentMicros(), MINUTE_MICROS) - random.nextInt(INDEXED_MINUTES))
-                    * MINUTE_MICROS;
-            long start = end - MINUTE_MICROS;
+            long periodMicros = model.getDataset().hasLongHistory() ? DAY_MICROS : MINUTE_MICROS;
+            long end = (model.getDataset().hasLongHistory()
+                            ? drawDay(random) + 1
+                            : Math.floorDiv(WallClock.getCurrentMicros(), MINUTE_MICROS)
+                                    - random.nextInt(INDEXED_MINUTES))
+                    * periodMicros;
+            long start = end - periodMicros;
             return new Query(
                     List.of(customerId, Dataset.toTime(start), Dataset.toTime(end)),
                     _ -> windows.selectCustomerRows(shape, customerId, start, end),
                     false,
                     null);
         });
+    }
+
+    /** Returns the number of a day that {@link TableModel} indexes whole. It is before today if there is such a day. */
+    private long drawDay(SplittableRandom random) {
+        long firstDay =
+                Math.ceilDiv(model.getDataset().getWallClock().getArrivalMicros(model.getIndexedStart()), DAY_MICROS);
+        return firstDay
+                + random.nextLong(Math.max(1, Math.floorDiv(WallClock.getCurrentMicros(), DAY_MICROS) - firstDay));
     }
 
     private Query selectAllRows(Shape shape, long lengthMicros, SplittableRandom unusedRandom) {

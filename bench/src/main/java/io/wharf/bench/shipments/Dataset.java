@@ -84,7 +84,8 @@ public final class Dataset {
         this.hasTrialMerge = hasTrialMerge;
         this.historyEnd = loadedRowCount + mergeRowCount / LATE_ROW_PERIOD * (hasTrialMerge ? 2 : 1);
         this.stride = historyEnd / Math.max(1, mergeRowCount);
-        this.wallClock = new WallClock(historyEnd);
+        this.wallClock =
+                new WallClock(historyEnd, hasLongHistory() ? ROWS_PER_SECOND : WallClock.INSERTED_ROWS_PER_SECOND);
     }
 
     public boolean isRealistic() {
@@ -93,6 +94,11 @@ public final class Dataset {
 
     public boolean isWide() {
         return profile == Profile.WIDE;
+    }
+
+    /** Returns whether the history arrived at {@link #ROWS_PER_SECOND}, although new rows follow the wall clock. */
+    public boolean hasLongHistory() {
+        return profile == Profile.LARGE;
     }
 
     public boolean hasUuidKeys() {

@@ -8,6 +8,9 @@ public enum Profile {
     REALISTIC,
     /** The realistic profile on 200 columns. Four of five written rows are updates of five columns. */
     WIDE,
+
+    /** {@link #REALISTIC} for a table that exceeds the caches: a long history, indexes, and queries on all of it. */
+    LARGE,
     /** A slow data clock, updates of recent rows only, and one form of each write. */
     BASELINE;
 

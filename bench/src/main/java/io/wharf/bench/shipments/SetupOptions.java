@@ -11,12 +11,13 @@ public final class SetupOptions {
         ALL,
         CREATE,
         LOAD,
+        INDEX,
         RUN
     }
 
     @Option(
             names = "--step",
-            description = "Run one step on Wharf: CREATE, LOAD or RUN. Give each the same --seed and sizes.")
+            description = "Run one step on Wharf: CREATE, LOAD, INDEX or RUN. Give each the same --seed and sizes.")
     private Step step = Step.ALL;
 
     @Option(names = "--shares", description = "With --step LOAD: the number of clients that load.")
@@ -29,7 +30,7 @@ public final class SetupOptions {
         return shareNumber >= 1 && shareNumber <= shareCount && (shareCount == 1 || step == Step.LOAD);
     }
 
-    Step getStep() {
+    public Step getStep() {
         return step;
     }
 

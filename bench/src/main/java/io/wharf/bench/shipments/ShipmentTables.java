@@ -124,7 +124,7 @@ public final class ShipmentTables {
                 readHistoryEnd();
                 loadTables(setup.getShareIndex(), setup.getShareCount());
             }
-            case RUN -> readHistoryEnd();
+            case INDEX, RUN -> readHistoryEnd();
         }
     }
 

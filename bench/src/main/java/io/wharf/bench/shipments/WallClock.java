@@ -23,8 +23,10 @@ public final class WallClock {
     /** The rows of a class have the same delay. Class 0 has none. */
     public static final int DELAY_CLASS_COUNT = DELAY_MICROS.length;
 
-    /** The history arrived at the insert rate of the reference load, 40,000 rows/s. */
-    private static final long HISTORY_MICROS_PER_ROW = 25;
+    /** The insert rate of the reference load. */
+    static final int INSERTED_ROWS_PER_SECOND = 40_000;
+
+    private final long historyMicrosPerRow;
 
     private final int historyEnd;
     /** The arrival time of each batch's first row. The rows of a batch arrive evenly until the next one starts. */
@@ -32,7 +34,8 @@ public final class WallClock {
 
     private volatile int batchCount;
 
-    WallClock(int historyEnd) {
+    WallClock(int historyEnd, int historyRowsPerSecond) {
+        this.historyMicrosPerRow = 1_000_000 / historyRowsPerSecond;
         this.historyEnd = historyEnd;
     }
 
@@ -90,11 +93,11 @@ public final class WallClock {
         batchStartMicros = new long[] {micros};
     }
 
-    private long getArrivalMicros(int position) {
+    public long getArrivalMicros(int position) {
         long[] starts = batchStartMicros;
         int offset = position - historyEnd;
         if (offset < 0) {
-            return starts[0] + offset * HISTORY_MICROS_PER_ROW;
+            return starts[0] + offset * historyMicrosPerRow;
         }
         int batch = offset / Dataset.BATCH_ROW_COUNT;
         return starts[batch]

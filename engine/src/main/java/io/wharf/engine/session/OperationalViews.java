@@ -4,6 +4,7 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.common.Cancellation;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -86,6 +88,15 @@ final class OperationalViews {
                         .flatMap(table -> IndexSize.measureIndexes(table).stream()
                                 .map(size -> describeIndex(table.getDefinition(), size)))
                         .toList();
+            case "wharf_index_advice" -> {
+                List<Map<String, Object>> scans = listSuppliedRows(tableName, session);
+                yield streamVisibleTables(session, viewer, snapshot)
+                        .map(TableSnapshot::getDefinition)
+                        .flatMap(table -> scans.stream()
+                                .filter(scan -> Objects.equals(scan.get("table_id"), table.id()))
+                                .flatMap(scan -> describeAdvice(table, scan)))
+                        .toList();
+            }
             case "wharf_node_usage" ->
                 listSuppliedRows(tableName, session).stream()
                         .filter(row -> {
@@ -118,6 +129,18 @@ final class OperationalViews {
                 Map.entry("entry_count", size.entryCount()),
                 Map.entry("size_bytes", size.sizeBytes()),
                 Map.entry("unindexed_files", size.uncoveredFileCount()));
+    }
+
+    /** Returns no row if a column of {@code scan} was dropped. */
+    private static Stream<Map<String, Object>> describeAdvice(TableDefinition table, Map<String, Object> scan) {
+        List<?> columnIds = (List<?>) Objects.requireNonNull(scan.get("column_ids"));
+        List<String> names = columnIds.stream()
+                .flatMap(id -> table.columns().stream().filter(column -> id.equals(column.id())))
+                .map(ColumnDefinition::name)
+                .toList();
+        Map<String, Object> row = new HashMap<>(scan);
+        row.putAll(Map.of("schema_name", table.schemaName(), "table_name", table.name(), "index_columns", names));
+        return names.size() == columnIds.size() ? Stream.of(row) : Stream.empty();
     }
 
     private static List<Map<String, Object>> listSuppliedRows(String tableName, SessionState session) {

@@ -30,8 +30,7 @@ public final class LocalExecutor implements AutoCloseable {
 
     private final ColumnCache columns;
     private final SummaryCache summaries;
-    /** Warming more new files than this would evict the files in use, and then the first of the new ones. */
-    private final long maxWarmedBytes;
+    private final long blockCacheBytes;
 
     public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings) {
         this(general, files, cacheSettings, SummaryCache.Settings.createDefault());
@@ -43,7 +42,7 @@ public final class LocalExecutor implements AutoCloseable {
             ColumnCache.Settings cacheSettings,
             SummaryCache.Settings summarySettings) {
         this.general = general;
-        this.maxWarmedBytes = files.getCapacityBytes() / 2;
+        this.blockCacheBytes = files.getCapacityBytes();
         this.columns = new ColumnCache(files, cacheSettings);
         files.setBaseRowReader(columns::readRows);
         this.summaries = new SummaryCache(summarySettings);
@@ -52,6 +51,10 @@ public final class LocalExecutor implements AutoCloseable {
     /** Returns the executor of the plan nodes that have no local form. */
     public QueryExecutor getGeneralExecutor() {
         return general;
+    }
+
+    public long getBlockCacheBytes() {
+        return blockCacheBytes;
     }
 
     public SummaryCache getSummaries() {
@@ -82,7 +85,8 @@ public final class LocalExecutor implements AutoCloseable {
     public void warmFiles(TableDefinition table, List<DataFile> files) {
         TableCache cache = columns.getTable(table.id());
         long sizeBytes = files.stream().mapToLong(DataFile::getSizeBytes).sum();
-        if (!cache.getUsage().isInUse() || sizeBytes > maxWarmedBytes) {
+        // Warming more would evict the files in use, and then the first of the new ones.
+        if (!cache.getUsage().isInUse() || sizeBytes > blockCacheBytes / 2) {
             return;
         }
         CompletableFuture<Void> warming = CompletableFuture.runAsync(

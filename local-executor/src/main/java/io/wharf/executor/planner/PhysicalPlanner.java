@@ -104,11 +104,16 @@ public final class PhysicalPlanner implements QueryExecutor {
                 plan,
                 bulkPlan,
                 localPlan,
-                Suppliers.memoize(
-                        () -> general.prepareQuery(SideEffectColumns.rewritePlan(OrderedJoins.lowerJoins(plan)))),
+                Suppliers.memoize(() -> usesColumnCache && !Plans.isVolatile(plan)
+                        ? new IndexedGeneralQuery(plan, local, this::prepareGeneralQuery)
+                        : prepareGeneralQuery(plan)),
                 usesColumnCache ? local.createUsageRecorder(plan) : null,
                 isAnalytic && usesColumnCache && localPlan != null
                         ? analyticStatistics.get(plan.hashCode())
                         : new QueryStatistics(isAnalytic));
+    }
+
+    private PreparedQuery prepareGeneralQuery(Plan plan) {
+        return general.prepareQuery(SideEffectColumns.rewritePlan(OrderedJoins.lowerJoins(plan)));
     }
 }

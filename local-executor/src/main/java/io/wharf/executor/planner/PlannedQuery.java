@@ -68,7 +68,7 @@ final class PlannedQuery implements PreparedQuery {
         return describeChoice(context, candidate -> candidate.tryProfile(context), query -> query.profileRun(context));
     }
 
-    private static boolean requiresGeneralExecutor(ExecutionContext context) {
+    static boolean requiresGeneralExecutor(ExecutionContext context) {
         return "off".equals(context.session().findSetting(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR));
     }
 

@@ -74,7 +74,7 @@ class ColumnCacheTest {
                 database.applyRandomChange();
             }
             assertThat(fallbackCount).hasValue(0);
-            assertSameRows(local, "SELECT sum(price) FROM facts WHERE customer = 7");
+            assertSameRows(local, "SELECT sum(price) FROM facts WHERE customer % 100 = 7");
             assertThat(fallbackCount).hasValue(1);
         }
     }

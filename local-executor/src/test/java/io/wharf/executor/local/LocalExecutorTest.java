@@ -34,7 +34,7 @@ class LocalExecutorTest {
     private static final int QUERY_COUNT = 60;
     private static final int ROUND_COUNT = 12;
 
-    private record CheckedQuery(QueryGenerator.Query query, PreparedQuery local, PreparedQuery general) {}
+    record CheckedQuery(QueryGenerator.Query query, PreparedQuery local, PreparedQuery general) {}
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("wharf.seedCount", 2));
@@ -146,7 +146,7 @@ class LocalExecutorTest {
         return new ColumnCache.Settings(directory, 1 << 30, seed % 2 == 0 ? 1 << 18 : 1 << 30, Duration.ofSeconds(10));
     }
 
-    private static void compareResults(CheckedQuery checked, DatabaseSnapshot snapshot, long parameterShift) {
+    static void compareResults(CheckedQuery checked, DatabaseSnapshot snapshot, long parameterShift) {
         List<Object> parameters = checked.query().parameters().stream()
                 .<Object>map(value -> (Long) value + parameterShift)
                 .toList();

@@ -75,11 +75,15 @@ public final class MutatingDatabase implements AutoCloseable {
     private Consumer<DatabaseSnapshot> previewListener = _ -> {};
 
     public MutatingDatabase(Path directory, long seed) {
+        this(directory, seed, 1 << 30);
+    }
+
+    MutatingDatabase(Path directory, long seed, long blockCacheBytes) {
         random = new Random(seed);
         duckDb = DuckDbInstance.open(
                 new DuckDbSettings(1, 1 << 30, directory.resolve("spill"), List.of(directory), false));
         storage = new TableStorage(
-                new InMemoryObjectStore(), duckDb, TableStorage.Options.createDefault(directory, 1 << 30));
+                new InMemoryObjectStore(), duckDb, TableStorage.Options.createDefault(directory, blockCacheBytes));
         state = DatabaseState.createEmpty(storage, "database/");
         commitChanges(Workspace.begin(state)
                 .applySchemaChanges(

@@ -221,6 +221,7 @@ public record ComputeNode(
         ClusterSampler sampler =
                 new ClusterSampler(commits, configuration.storage().witnesses().size());
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
+        engine.supplySystemTable("wharf_index_advice", localExecutor.getColumnCache()::listUnindexedScans);
         runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler, subscriptions));
         runtime.setCauseSupplier(() -> describeOversizedDatabases(commits.countOversizedDatabases()));
         runtime.markStarted(() -> !logStore.isAvailable()

@@ -2,6 +2,7 @@ package io.wharf.store.node;
 
 import com.google.protobuf.ByteString;
 import io.wharf.common.ThreadScheduling;
+import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.BlobFormat;
@@ -70,7 +71,11 @@ final class RequestRouter implements AutoCloseable {
                     request.hasWriteBlocks() ? bulkWrites : request.hasBulkGroup() ? bulkReads : queries;
             long cost = BASE_COST_BYTES
                     + payload.size()
-                    + (long) request.getReadBlocks().getBlockCount() * BlobFormat.BLOCK_BYTES;
+                    + (request.getReadBlocks().getBlockCount()
+                                    + request.getFurtherBlocksList().stream()
+                                            .mapToLong(BlobBlocks::getBlockCount)
+                                            .sum())
+                            * BlobFormat.BLOCK_BYTES;
             isQueued = scheduler.submitTask(
                     request.getBulkGroup(), cost, () -> replyConsumer.accept(answerQuery(request)));
         }

@@ -1,9 +1,13 @@
 package io.wharf.store.protocol;
 
+import com.google.protobuf.ByteString;
+import io.wharf.store.ByteRanges;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +19,7 @@ import java.util.function.Consumer;
 /** Reads a range of a blob with several chunks in flight, and asks another replica for a chunk that fails or is late. */
 public final class BlobDownload {
     private static final int WINDOW_CHUNK_COUNT = 4;
-    private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    public static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ShardClient shard;
     private final String group;
@@ -83,6 +87,35 @@ public final class BlobDownload {
             }
         }
         return true;
+    }
+
+    /**
+     * Reads {@code chunks} with one request to the preferred replica, and returns the first of them, verified and with their data. Those are
+     * none after a failure, and one from a replica of an earlier release.
+     */
+    public List<BlobBlocks> tryReadChunks(List<BlobBlocks> chunks, long timeoutNanos) {
+        Request.Builder request = shard.createRequest().setBulkGroup(group).setReadBlocks(chunks.getFirst());
+        chunks.stream()
+                .skip(1)
+                .forEach(chunk -> request.addFurtherBlocksBuilder()
+                        .setFirstBlock(chunk.getFirstBlock())
+                        .setBlockCount(chunk.getBlockCount()));
+        exchange.sendRequest(List.of(sourceNode), request.build(), 0);
+        Response response = exchange.takeResponse(shard.getEnvironment().getTimeNanos() + timeoutNanos);
+        ByteString data = response != null && response.isOk() ? response.reply().getData() : ByteString.EMPTY;
+        List<BlobBlocks> results = new ArrayList<>();
+        int offset = 0;
+        for (BlobBlocks chunk : chunks) {
+            BlobBlocks result = chunk.toBuilder()
+                    .setData(ByteRanges.sliceContent(data, offset, BlobFormat.getEncodedLength(chunk)))
+                    .build();
+            if (!BlobFormat.verifyBlocks(result)) {
+                break;
+            }
+            results.add(result);
+            offset += result.getData().size();
+        }
+        return results;
     }
 
     private int getNextNode(int node) {

@@ -3,8 +3,11 @@ package io.wharf.store.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.Request;
 import io.wharf.store.proto.Value;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -46,6 +49,19 @@ public final class BlobFormat {
                 .setFirstBlock(firstBlock)
                 .setBlockCount((int) Math.min(CHUNK_BLOCK_COUNT, endBlock - firstBlock))
                 .build();
+    }
+
+    /** Returns the blocks that {@code request} reads. The reply has their data in this order. */
+    public static List<BlobBlocks> listReadBlocks(Request request) {
+        BlobBlocks first = request.getReadBlocks();
+        return Stream.concat(
+                        Stream.of(first),
+                        request.getFurtherBlocksList().stream()
+                                .map(further -> selectChunk(
+                                        first,
+                                        further.getFirstBlock(),
+                                        further.getFirstBlock() + further.getBlockCount())))
+                .toList();
     }
 
     /** Returns the number of content bytes in the blocks. */

@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -20,12 +22,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@link ObjectStore} over the replication protocol, in any {@link Environment}. */
@@ -46,6 +51,13 @@ public class PaxosObjectStore implements ObjectStore {
         @Nullable
         T readContent(Chosen chosen);
     }
+
+    private static final long RECENT_REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final int MAX_RECENT_RECORD_COUNT = 10_000;
+
+    /** The records of blobs whose last range read was fast, by key. The next one needs no quorum. */
+    private final Cache<String, Chosen> recentRecords =
+            CacheBuilder.newBuilder().maximumSize(MAX_RECENT_RECORD_COUNT).build();
 
     private final Environment environment;
     private final ShardRouter router;
@@ -136,12 +148,15 @@ public class PaxosObjectStore implements ObjectStore {
     /** One quorum read serves all ranges. */
     @Override
     public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
-        return readObject(
-                key,
-                0,
-                chosen -> ByteRanges.readConcurrently(
-                                ranges, range -> Optional.ofNullable(readRange(chosen, range.offset(), range.length())))
-                        .orElse(null));
+        // While the entry is absent, a hedged read finds a replica that responds.
+        Chosen recent = recentRecords.asMap().remove(key);
+        if (recent != null) {
+            List<ByteString> contents = readFirstRanges(recent, ranges, RECENT_REPLICA_TIMEOUT_NANOS);
+            if (contents.size() == ranges.size()) {
+                return Optional.of(contents);
+            }
+        }
+        return readObject(key, 0, chosen -> readRanges(chosen, ranges));
     }
 
     @Override
@@ -232,6 +247,60 @@ public class PaxosObjectStore implements ObjectStore {
             if (result != null) {
                 return Optional.of(result);
             }
+        }
+    }
+
+    private @Nullable List<ByteString> readRanges(Chosen chosen, List<Range> ranges) {
+        List<ByteString> first = readFirstRanges(chosen, ranges, BlobDownload.FAILOVER_TIMEOUT_NANOS);
+        return first.size() == ranges.size()
+                ? first
+                : ByteRanges.readConcurrently(
+                                ranges.subList(first.size(), ranges.size()),
+                                range -> Optional.ofNullable(readRange(chosen, range.offset(), range.length())))
+                        .map(others ->
+                                Stream.concat(first.stream(), others.stream()).toList())
+                        .orElse(null);
+    }
+
+    /** Returns the contents of as many leading {@code ranges} of a blob as one request yields. It sends none unless all fit in one. */
+    private List<ByteString> readFirstRanges(Chosen chosen, List<Range> ranges, long timeoutNanos) {
+        BlobBlocks blob = BlobFormat.describeBlob(
+                chosen.record().getKey(), chosen.record().getValue());
+        List<BlobBlocks> chunks = new ArrayList<>();
+        int blockCount = 0;
+        for (Range range : ranges) {
+            long firstBlock = range.offset() / BlobFormat.BLOCK_BYTES;
+            long endBlock = BlobFormat.countBlocks(range.offset() + range.length());
+            if (range.length() == 0
+                    || ByteRanges.clampLength(blob.getSizeBytes(), range.offset(), range.length()) < range.length()
+                    || blockCount + endBlock - firstBlock > BlobFormat.CHUNK_BLOCK_COUNT) {
+                return List.of();
+            }
+            chunks.add(BlobFormat.selectChunk(blob, firstBlock, endBlock));
+            blockCount += chunks.getLast().getBlockCount();
+        }
+        if (blob.getBlobId().isEmpty() || chunks.isEmpty()) {
+            return List.of();
+        }
+        int permitCount = Math.max(MIN_SHORT_READ_PERMIT_COUNT, blockCount);
+        shortReadPermits.acquireUninterruptibly(permitCount);
+        try {
+            List<ByteString> contents = new ArrayList<>();
+            long startNanos = chosen.shard().getEnvironment().getTimeNanos();
+            for (BlobBlocks chunk : new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
+                    .tryReadChunks(chunks, timeoutNanos)) {
+                Range range = ranges.get(contents.size());
+                ByteBuffer content = ByteBuffer.allocate(range.length());
+                BlobFormat.decodeBlocks(chunk, range.offset(), content);
+                contents.add(UnsafeByteOperations.unsafeWrap(content.array()));
+            }
+            if (contents.size() == ranges.size()
+                    && chosen.shard().getEnvironment().getTimeNanos() - startNanos < RECENT_REPLICA_TIMEOUT_NANOS / 2) {
+                recentRecords.put(blob.getKey().toStringUtf8(), chosen);
+            }
+            return contents;
+        } finally {
+            shortReadPermits.release(permitCount);
         }
     }
 

@@ -10,6 +10,7 @@ import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.ShardLayout;
@@ -201,10 +202,14 @@ public final class NodeReplicas {
         }
         if (request.hasReadBlocks()) {
             // A blob never changes, so any copy will do.
-            ByteString data = blobs.readBlocks(request.getReadBlocks());
-            if (data == null) {
-                verifier.reportFailedRead(request.getReadBlocks());
-                return Messages.createReply(Reply.Code.NO_BLOB);
+            ByteString data = ByteString.EMPTY;
+            for (BlobBlocks blocks : BlobFormat.listReadBlocks(request)) {
+                ByteString blockData = blobs.readBlocks(blocks);
+                if (blockData == null) {
+                    verifier.reportFailedRead(blocks);
+                    return Messages.createReply(Reply.Code.NO_BLOB);
+                }
+                data = data.concat(blockData);
             }
             return Messages.createReply(Reply.Code.OK).setData(data);
         }

@@ -178,14 +178,9 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
                 : Blocks.countBytes(blocks);
         recordRead(object, blocks, sizeBytes, kind);
         CachedObject cached = directory.findObject(object.getKey());
-        BitSet missing = cached == null ? blocks : new BitSet();
-        if (cached != null) {
-            BitSet present = cached.selectCachedBlocks(blocks);
-            for (int index = 0; index < ranges.size(); index++) {
-                missing.or(cached.getFile()
-                        .readBytes(checksums, present, ranges.get(index).offset(), targets.get(index)));
-            }
-        }
+        BitSet missing = cached == null
+                ? blocks
+                : cached.getFile().readRanges(checksums, cached.selectCachedBlocks(blocks), ranges, targets);
         if (missing.isEmpty()) {
             return;
         }

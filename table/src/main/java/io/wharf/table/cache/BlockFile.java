@@ -21,35 +21,54 @@ record BlockFile(Path path) {
      * their checksums, or are not {@code eligible}.
      */
     BitSet readBytes(BlockChecksums checksums, BitSet eligible, long offset, ByteBuffer target) {
-        BitSet missing = Blocks.selectBlocks(List.of(new ByteRange(offset, target.limit())));
+        return readRanges(checksums, eligible, List.of(new ByteRange(offset, target.limit())), List.of(target));
+    }
+
+    /** Like {@link #readBytes}, for each of {@code ranges} and the target of the same index. */
+    BitSet readRanges(BlockChecksums checksums, BitSet eligible, List<ByteRange> ranges, List<ByteBuffer> targets) {
+        BitSet missing = Blocks.selectBlocks(ranges);
         if (!missing.intersects(eligible)) {
             return missing;
         }
-        long endOffset = offset + target.limit();
+        missing.andNot(eligible);
         try (FileChannel channel = FileChannel.open(path)) {
-            for (int start = eligible.nextSetBit(Blocks.getIndex(offset));
-                    start >= 0 && start < Blocks.countBlocks(endOffset); ) {
-                int wholeBlockCount = start < Blocks.countBlocks(offset)
-                        ? 0
-                        : Math.min(eligible.nextClearBit(start), Blocks.getIndex(endOffset)) - start;
-                int blockCount = Math.clamp(wholeBlockCount, 1, STEP_BYTES / Blocks.BLOCK_BYTES);
-                ByteRange range = Blocks.getRange(start, start + blockCount, checksums.objectBytes());
-                ByteBuffer content = wholeBlockCount == 0
-                        ? ByteBuffer.allocate(range.length())
-                        : target.slice((int) (range.offset() - offset), range.length());
-                readFully(channel, range.offset(), content);
-                for (int index = 0; index < blockCount; index++) {
-                    missing.set(
-                            start + index, !checksums.matchesBlock(start + index, Blocks.sliceBlock(content, index)));
-                }
-                if (wholeBlockCount == 0) {
-                    Blocks.copyOverlap(content, range.offset(), target, offset);
-                }
-                start = eligible.nextSetBit(start + blockCount);
+            for (int index = 0; index < ranges.size(); index++) {
+                missing.or(readRange(
+                        channel, checksums, eligible, ranges.get(index).offset(), targets.get(index)));
             }
+            return missing;
         } catch (IOException _) {
-            // The file was evicted, or the disk has failed. The remaining blocks are missing.
+            // The file was evicted, or the disk has failed.
+            return Blocks.selectBlocks(ranges);
         }
+    }
+
+    /** Returns the blocks that do not match their checksums. */
+    private static BitSet readRange(
+            FileChannel channel, BlockChecksums checksums, BitSet eligible, long offset, ByteBuffer target)
+            throws IOException {
+        BitSet missing = new BitSet();
+        long endOffset = offset + target.limit();
+        for (int start = eligible.nextSetBit(Blocks.getIndex(offset));
+                start >= 0 && start < Blocks.countBlocks(endOffset); ) {
+            int wholeBlockCount = start < Blocks.countBlocks(offset)
+                    ? 0
+                    : Math.min(eligible.nextClearBit(start), Blocks.getIndex(endOffset)) - start;
+            int blockCount = Math.clamp(wholeBlockCount, 1, STEP_BYTES / Blocks.BLOCK_BYTES);
+            ByteRange range = Blocks.getRange(start, start + blockCount, checksums.objectBytes());
+            ByteBuffer content = wholeBlockCount == 0
+                    ? ByteBuffer.allocate(range.length())
+                    : target.slice((int) (range.offset() - offset), range.length());
+            readFully(channel, range.offset(), content);
+            for (int index = 0; index < blockCount; index++) {
+                missing.set(start + index, !checksums.matchesBlock(start + index, Blocks.sliceBlock(content, index)));
+            }
+            if (wholeBlockCount == 0) {
+                Blocks.copyOverlap(content, range.offset(), target, offset);
+            }
+            start = eligible.nextSetBit(start + blockCount);
+        }
+
         return missing;
     }
 

@@ -14,6 +14,7 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.StoredFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -52,6 +53,18 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
     @Override
     public void copyRange(ByteRange range, byte[] target) {
         cache.copyRanges(getObject(), List.of(range), List.of(ByteBuffer.wrap(target, 0, range.length())), kind);
+    }
+
+    /** See {@link PageIndex#retainPagesInRange}. */
+    void retainPagesInRange(ColumnDefinition column, long minimum, long maximum, BitSet positions) {
+        try {
+            index.retainPagesInRange(this, ParquetFileCache.getColumnName(column), minimum, maximum, positions);
+        } catch (IOException exception) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "the page bounds of object %s cannot be parsed".formatted(file.getObjectKey()),
+                    exception);
+        }
     }
 
     long countMissingBytes(List<ByteRange> ranges) {

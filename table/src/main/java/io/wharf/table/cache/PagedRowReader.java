@@ -19,10 +19,11 @@ import io.wharf.table.state.StoredFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class PagedRowReader {
     /** A read of more is divided, to bound its memory. */
     private static final int MAX_FETCH_BYTES = 8 << 20;
+
+    /** Keeps a buffer among the small objects of the garbage collector. */
+    private static final int MAX_RUN_BYTES = 128 << 10;
 
     /** The pages of a larger column are fetched to the disk instead of the heap. */
     private static final int MAX_FETCHED_COLUMN_BYTES = 24 << 20;
@@ -57,7 +61,8 @@ final class PagedRowReader {
             // Through the disk, all pages are fetched in parallel, and the wait holds none of the memory for decoding.
             pagedFile.fetchRanges(selection.pages());
         }
-        return pagedFile.countMissingBytes(selection.pages()) > 0
+        return (pagedFile.kind() == ReadKind.LOOKUP && selection.getStoredBytes() <= MAX_FETCH_BYTES)
+                        || pagedFile.countMissingBytes(selection.pages()) > 0
                 ? fetchRows(pagedFile, index, columns, positions, selection)
                 : memory.runTask(selection.maxPageBytes(), () -> decodeRows(index, pagedFile, columns, positions));
     }
@@ -146,12 +151,23 @@ final class PagedRowReader {
                 () -> decodeRows(index, fetchPages(file, selection), columns, positions));
     }
 
+    /** Adjacent pages are read as one range, so that the blocks that they share are verified once. */
     private static ParquetReader.PageSource fetchPages(RangeReader file, PageIndex.Selection selection) {
-        Map<ByteRange, ByteBuffer> pages = new HashMap<>();
-        for (ByteBuffer page : file.readRanges(selection.pages())) {
-            pages.put(selection.pages().get(pages.size()), page);
+        List<ByteRange> runs = new ArrayList<>();
+        for (ByteRange page : selection.pages()) {
+            boolean isAdjacent = !runs.isEmpty()
+                    && runs.getLast().getEndOffset() == page.offset()
+                    && runs.getLast().length() < MAX_RUN_BYTES;
+            runs.add(isAdjacent ? ByteRange.createRange(runs.removeLast().offset(), page.getEndOffset()) : page);
         }
-        return (range, target) -> Objects.requireNonNull(pages.get(range)).get(0, target, 0, range.length());
+        NavigableMap<Long, ByteBuffer> contents = new TreeMap<>();
+        for (ByteBuffer content : file.readRanges(runs)) {
+            contents.put(runs.get(contents.size()).offset(), content);
+        }
+        return (range, target) -> {
+            Map.Entry<Long, ByteBuffer> run = Objects.requireNonNull(contents.floorEntry(range.offset()));
+            run.getValue().get((int) (range.offset() - run.getKey()), target, 0, range.length());
+        };
     }
 
     /** Returns an index near the middle of {@code positions}, at the start of a page if they have several. */

@@ -18,6 +18,7 @@ import io.wharf.table.state.MissingValues;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -109,9 +110,23 @@ public final class ParquetFileCache implements DataFileCache {
     }
 
     @Override
-    public ColumnSource openColumn(DataFile file, ColumnDefinition column) {
+    public void retainPagesInRange(
+            DataFile file, ColumnDefinition column, long minimum, long maximum, BitSet positions) {
+        if (hasPages(file, column)) {
+            PagedFile.openFile(cache, (StoredFile) file, ReadKind.LOOKUP)
+                    .retainPagesInRange(column, minimum, maximum, positions);
+        }
+    }
+
+    /** Returns whether {@code file} has pages of {@code column} that need no conversion. */
+    private static boolean hasPages(DataFile file, ColumnDefinition column) {
         ColumnStatistics statistics = file.findStatistics(column.id());
-        if (file.isPaged() && statistics != null && statistics.storedType().equals(column.type())) {
+        return file.isPaged() && statistics != null && statistics.storedType().equals(column.type());
+    }
+
+    @Override
+    public ColumnSource openColumn(DataFile file, ColumnDefinition column) {
+        if (hasPages(file, column)) {
             return pagedRows.openColumn((StoredFile) file, column);
         }
         return consumer -> {

@@ -3,6 +3,7 @@ package io.wharf.table.index;
 import io.wharf.table.TableStorage;
 import io.wharf.table.cache.CachedObject;
 import io.wharf.table.cache.MappedIndexes;
+import io.wharf.table.cache.ObjectReader;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.key.KeyIndex;
@@ -11,7 +12,6 @@ import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,7 +76,7 @@ public final class RemoteKeyIndex {
                 .toArray();
         Optional<KeyIndex> subset = unknownCodes.length == 0
                 ? Optional.empty()
-                : new KeyIndexReader(this::readRanges, file.getRowCount())
+                : loadReader()
                         .readSubset(unknownCodes, isDeleted, absentCodes == null ? _ -> {} : absentCodes::addCode);
         if (subset.isEmpty()) {
             missCount.addAndGet(codes.size());
@@ -108,8 +108,15 @@ public final class RemoteKeyIndex {
         return entry == null ? null : entry.findMappedIndex();
     }
 
-    private List<ByteBuffer> readRanges(List<ByteRange> ranges) {
-        return storage.getObjectReader().readRanges(object, ranges);
+    /** The cached reader must not keep the file reachable. */
+    private KeyIndexReader loadReader() {
+        ObjectReader objects = storage.getObjectReader();
+        ObjectReference index = object;
+        return objects.loadMetadata(
+                index,
+                KeyIndexReader.class,
+                () -> new KeyIndexReader(ranges -> objects.readRanges(index, ranges), file.getRowCount()),
+                KeyIndexReader::estimateHeapBytes);
     }
 
     private static LongArrayList collectCodes(ProbeKeys keys, @Nullable KeyIndex filter, int maxCount) {

@@ -35,6 +35,10 @@ public final class KeyIndexReader {
         fences = sections.getLast();
     }
 
+    public int estimateHeapBytes() {
+        return fences.capacity();
+    }
+
     /** Returns the header and the Bloom filter of an index of {@code keyCount} keys. */
     public static ByteRange getFilterRange(int keyCount) {
         return new ByteRange(0, KeyIndexLayout.computeFencesOffset(keyCount));

@@ -4,11 +4,13 @@ import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteWriter;
 import io.wharf.table.encoding.Dictionary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
@@ -26,8 +28,13 @@ final class ChunkEncoder {
     /** Dictionary indexes allow random access and differences do not, so the latter must save this many bits a value. */
     private static final int MIN_DELTA_SAVED_BITS = 2;
 
-    /** A read of one row fetches a whole data page and dictionary. */
-    private static final int MAX_MEAN_PAGE_BYTES = 160 << 10;
+    /** A read of one row fetches and decompresses a whole data page and dictionary. */
+    private static final int TARGET_PAGE_BYTES = 12 << 10;
+
+    /** Shorter pages would slow scans, so only {@link #MAX_MEAN_PAGE_BYTES} divides them further. */
+    private static final int MIN_TARGET_ROW_COUNT = 1024;
+
+    private static final int MAX_MEAN_PAGE_BYTES = 64 << 10;
 
     private static final int MAX_DICTIONARY_BYTES = 2 << 20;
     private static final int PAGE_HEADROOM_BYTES = 1024;
@@ -120,13 +127,29 @@ final class ChunkEncoder {
         return pages;
     }
 
+    /** Returns the bounds of each data page, or null unless the column has integer scalars. */
+    @Nullable
+    ColumnIndex describePages() {
+        return column instanceof LongVector longs && type != Type.BOOLEAN
+                ? PageBounds.describePages(longs, type, choosePageRowCount())
+                : null;
+    }
+
     private int choosePageRowCount() {
         if (dictionary != null) {
-            return ParquetWriter.PAGE_ROW_COUNT;
+            return BitPacking.computeByteCount(ParquetWriter.PAGE_ROW_COUNT, dictionary.getWidth()) <= TARGET_PAGE_BYTES
+                    ? ParquetWriter.PAGE_ROW_COUNT
+                    : ParquetWriter.SHORT_PAGE_ROW_COUNT;
         }
         int rowCount = ParquetWriter.SHORT_PAGE_ROW_COUNT;
-        long bytesPerRow = values.getSizeBytes() / column.size();
-        while (rowCount > 1 && rowCount * bytesPerRow > MAX_MEAN_PAGE_BYTES) {
+        long bytesPerRow = encoding == Encoding.DELTA_BINARY_PACKED
+                ? (long) DeltaEncoding.estimateWidth(
+                                ((LongVector) values).getValues(), Math.min(rowCount, values.size()))
+                        / Byte.SIZE
+                : values.getSizeBytes() / column.size();
+        while (rowCount > 1
+                && rowCount * bytesPerRow
+                        > (rowCount > MIN_TARGET_ROW_COUNT ? TARGET_PAGE_BYTES : MAX_MEAN_PAGE_BYTES)) {
             rowCount /= 2;
         }
         return rowCount;

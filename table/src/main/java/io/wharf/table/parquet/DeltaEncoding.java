@@ -48,9 +48,9 @@ final class DeltaEncoding {
         }
     }
 
-    /** Decodes all values into {@code output}, and returns their count. */
+    /** Decodes the first {@code maxCount} values into {@code output}, skips the others, and returns the number of the former. */
     @CanIgnoreReturnValue
-    static int decodeValues(ByteReader reader, long[] output) {
+    static int decodeValues(ByteReader reader, int maxCount, long[] output) {
         int blockSize = (int) reader.readVarint();
         int miniblockCount = (int) reader.readVarint();
         int miniblockSize = blockSize / miniblockCount;
@@ -63,12 +63,14 @@ final class DeltaEncoding {
             for (int miniblock = 0; miniblock < miniblockCount && start < count; miniblock++) {
                 int width = input.get(widthOffset + miniblock);
                 int offset = reader.skipBytes(BitPacking.computeByteCount(miniblockSize, width));
-                decodeMiniblock(
-                        input, offset, width, minimumDelta, output, start, Math.min(miniblockSize, count - start));
+                if (start < maxCount) {
+                    decodeMiniblock(
+                            input, offset, width, minimumDelta, output, start, Math.min(miniblockSize, count - start));
+                }
                 start += miniblockSize;
             }
         }
-        return count;
+        return Math.min(count, maxCount);
     }
 
     private static void encodeBlock(long[] values, int start, int count, long[] deltas, ByteWriter writer) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.IntFunction;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
@@ -26,6 +27,7 @@ import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** The encoded and compressed pages of a row group, which do not depend on its offset in the file. */
 public final class EncodedRowGroup {
@@ -39,6 +41,7 @@ public final class EncodedRowGroup {
             Encoding encoding,
             boolean compressed,
             Statistics statistics,
+            @Nullable ColumnIndex pageBounds,
             List<StoredPage> pages) {}
 
     private final List<Chunk> chunks = new ArrayList<>();
@@ -67,6 +70,11 @@ public final class EncodedRowGroup {
     /** Returns two rows with the least and the greatest value of each column. */
     public RowBatch getBounds() {
         return new RowBatch(bounds, 2);
+    }
+
+    @Nullable
+    ColumnIndex findPageBounds(int leafIndex) {
+        return chunks.get(leafIndex).pageBounds;
     }
 
     /** Writes the column chunks, adds their {@code offsetIndexes}, and returns their part of the footer. */
@@ -118,6 +126,7 @@ public final class EncodedRowGroup {
                 encoder.getEncoding(),
                 compresses,
                 encoder.describeValues(leaf.element().isSetPrecision()),
+                encoder.describePages(),
                 storedPages);
     }
 

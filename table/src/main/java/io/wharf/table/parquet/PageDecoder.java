@@ -56,8 +56,8 @@ final class PageDecoder {
             ascendingIndexes = Indexes.createRange(0, rowCount);
         }
         Levels.ValueDecoder decoder = (indexes, count) -> switch (header.getEncoding()) {
-            case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type);
-            case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type);
+            case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type, count);
+            case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type, count);
             default ->
                 dictionary == null || dictionary instanceof DoubleVector
                         ? decodeValues(header, page, type, dictionary, indexes, count)
@@ -96,11 +96,14 @@ final class PageDecoder {
             @Nullable ColumnVector dictionary,
             int[] indexes,
             int count) {
+        int endIndex = count == 0 ? 0 : indexes[count - 1] + 1;
         return switch (header.getEncoding()) {
             case RLE_DICTIONARY ->
                 Objects.requireNonNull(dictionary).gather(decodeEntryNumbers(page, indexes, count), count);
-            case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type).gather(indexes, count);
-            case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type).gather(indexes, count);
+            case DELTA_BINARY_PACKED ->
+                decodeDeltas(header, page, type, endIndex).gather(indexes, count);
+            case DELTA_LENGTH_BYTE_ARRAY ->
+                decodeStrings(header, page, type, endIndex).gather(indexes, count);
             case PLAIN -> PlainEncoding.decodeValues(type, page, indexes, count);
             default ->
                 throw new WharfException(
@@ -119,13 +122,13 @@ final class PageDecoder {
         return entryNumbers;
     }
 
-    private LongVector decodeDeltas(DataPageHeader header, ByteReader page, SqlType type) {
+    private LongVector decodeDeltas(DataPageHeader header, ByteReader page, SqlType type, int maxCount) {
         long[] values = reserveValues(header.getNum_values());
-        return new LongVector(type, DeltaEncoding.decodeValues(page, values), null, values);
+        return new LongVector(type, DeltaEncoding.decodeValues(page, maxCount, values), null, values);
     }
 
-    private BytesVector decodeStrings(DataPageHeader header, ByteReader page, SqlType type) {
-        int valueCount = DeltaEncoding.decodeValues(page, reserveValues(header.getNum_values()));
+    private BytesVector decodeStrings(DataPageHeader header, ByteReader page, SqlType type, int maxCount) {
+        int valueCount = DeltaEncoding.decodeValues(page, maxCount, reserveValues(header.getNum_values()));
         if (offsets.length <= valueCount) {
             offsets = new int[valueCount + 1];
         }

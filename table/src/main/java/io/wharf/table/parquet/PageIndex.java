@@ -9,9 +9,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
@@ -24,7 +28,7 @@ public final class PageIndex {
     /** The length of the footer, and the magic number. */
     private static final int FOOTER_SUFFIX_BYTES = 8;
 
-    private static final int HEAP_BYTES_PER_PAGE = 28;
+    private static final int HEAP_BYTES_PER_PAGE = 20;
     private static final int HEAP_BYTES_PER_LEAF = 768;
 
     /**
@@ -43,7 +47,8 @@ public final class PageIndex {
             ByteRange range,
             boolean compressed,
             double compressionRatio,
-            @Nullable ByteRange dictionary) {}
+            @Nullable ByteRange dictionary,
+            @Nullable ByteRange pageBounds) {}
 
     /** The data pages of one leaf column, in all row groups. */
     static final class LeafPages {
@@ -115,11 +120,8 @@ public final class PageIndex {
             List<Chunk> chunks = new ArrayList<>();
             List<PageLocation> pages = new ArrayList<>();
             for (int groupIndex = 0; groupIndex < footer.getRow_groupsSize(); groupIndex++) {
-                chunks.add(describeChunk(footer.getRow_groups()
-                        .get(groupIndex)
-                        .getColumns()
-                        .get(leafIndex)
-                        .getMeta_data()));
+                chunks.add(describeChunk(
+                        footer.getRow_groups().get(groupIndex).getColumns().get(leafIndex)));
                 for (PageLocation page : Util.readOffsetIndex(
                                 openStream(offsetIndexes.get(groupIndex * leafCount + leafIndex)))
                         .getPage_locations()) {
@@ -170,6 +172,26 @@ public final class PageIndex {
         return new Selection(List.copyOf(ranges), maxPageBytes);
     }
 
+    /** Clears the {@code positions} in the pages whose bounds exclude the range. The column {@code name} has integer scalars. */
+    public void retainPagesInRange(RangeReader file, String name, long minimum, long maximum, BitSet positions)
+            throws IOException {
+        LeafPages leaf = leaves.get(schema.getFirstLeafIndex(name));
+        if (leaf.chunks.stream().anyMatch(chunk -> chunk.pageBounds == null)) {
+            return;
+        }
+        int page = 0;
+        for (ByteBuffer content : file.readRanges(leaf.chunks.stream()
+                .map(chunk -> Objects.requireNonNull(chunk.pageBounds))
+                .toList())) {
+            ColumnIndex bounds = Util.readColumnIndex(openStream(content));
+            for (int index = 0; index < bounds.getNull_pagesSize(); index++, page++) {
+                if (!PageBounds.overlapsRange(bounds, index, minimum, maximum)) {
+                    positions.clear(leaf.getFirstRow(page), leaf.getEndRow(page, Integer.MAX_VALUE));
+                }
+            }
+        }
+    }
+
     /** Returns all pages of a column. */
     public Selection selectColumn(String name, SqlType type) {
         int[] firstRows = listLeaves(name, type).stream()
@@ -208,7 +230,8 @@ public final class PageIndex {
         return leaves.get(leafIndex);
     }
 
-    private static Chunk describeChunk(ColumnMetaData column) {
+    private static Chunk describeChunk(ColumnChunk chunk) {
+        ColumnMetaData column = chunk.getMeta_data();
         long offset = column.isSetDictionary_page_offset()
                 ? column.getDictionary_page_offset()
                 : column.getData_page_offset();
@@ -218,6 +241,9 @@ public final class PageIndex {
                 (double) column.getTotal_uncompressed_size() / (double) column.getTotal_compressed_size(),
                 column.isSetDictionary_page_offset()
                         ? ByteRange.createRange(column.getDictionary_page_offset(), column.getData_page_offset())
+                        : null,
+                chunk.isSetColumn_index_offset()
+                        ? new ByteRange(chunk.getColumn_index_offset(), chunk.getColumn_index_length())
                         : null);
     }
 

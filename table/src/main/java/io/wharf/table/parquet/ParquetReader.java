@@ -21,6 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +40,15 @@ public final class ParquetReader implements AutoCloseable {
     /** The content is valid until the next read. */
     private record Page(PageHeader header, ByteReader content) {}
 
+    /** Creating a context takes longer than decompressing a page. */
+    private static final Queue<ZstdDecompressCtx> IDLE_DECOMPRESSORS =
+            new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
+
     private final PageIndex pageIndex;
     private final PageSource source;
     private final Map<Integer, DecodedDictionary> lastDictionaries = new HashMap<>();
     private final PageDecoder decoder = new PageDecoder();
-    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+    private @Nullable ZstdDecompressCtx decompressor;
     private byte[] storedBytes = {};
     private byte[] decompressedBytes = {};
 
@@ -95,7 +101,10 @@ public final class ParquetReader implements AutoCloseable {
 
     @Override
     public void close() {
-        decompressor.close();
+        if (decompressor != null && !IDLE_DECOMPRESSORS.offer(decompressor)) {
+            decompressor.close();
+        }
+        decompressor = null;
     }
 
     private ColumnVector readLeaf(int leafIndex, SqlType type, boolean optional, int[] positions) {
@@ -121,7 +130,7 @@ public final class ParquetReader implements AutoCloseable {
                     rowIndexes.length));
             start += rowIndexes.length;
         }
-        return RowBatch.concatenate(List.of(type), parts).getColumn(0);
+        return (parts.size() == 1 ? parts.getFirst() : RowBatch.concatenate(List.of(type), parts)).getColumn(0);
     }
 
     /** Inside {@link #readLeaf}, this loop would run unoptimized until that large method is compiled. */
@@ -169,6 +178,9 @@ public final class ParquetReader implements AutoCloseable {
         }
         int size = header.getUncompressed_page_size();
         decompressedBytes = ensureCapacity(decompressedBytes, size);
+        if (decompressor == null) {
+            decompressor = Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+        }
         decompressor.decompressByteArray(decompressedBytes, 0, size, storedBytes, headerLength, length - headerLength);
         return new Page(header, new ByteReader(ByteBuffer.wrap(decompressedBytes)));
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.OffsetIndex;
@@ -35,7 +36,7 @@ public final class ParquetWriter {
     /** The most rows of a page. It is a multiple of DuckDB's vector size. */
     public static final int PAGE_ROW_COUNT = 20_480;
 
-    /** The most rows of a page without a dictionary, whose values are wide or are decoded from the start of the page. */
+    /** The most rows of a page whose values are wide or are decoded from the start of the page. */
     public static final int SHORT_PAGE_ROW_COUNT = PAGE_ROW_COUNT / 5;
 
     private static final int PAGES_PER_ROW_GROUP = 6;
@@ -88,6 +89,21 @@ public final class ParquetWriter {
             Queue<OffsetIndex> offsetIndexes = new ArrayDeque<>();
             for (EncodedRowGroup rowGroup : rowGroups) {
                 descriptions.add(rowGroup.writeChunks(output, offsetIndexes));
+            }
+            for (int leafIndex = 0; leafIndex < schema.getLeaves().size(); leafIndex++) {
+                for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
+                    ColumnIndex bounds = rowGroups.get(groupIndex).findPageBounds(leafIndex);
+                    if (bounds != null) {
+                        long offset = output.getCount();
+                        Util.writeColumnIndex(bounds, output);
+                        descriptions
+                                .get(groupIndex)
+                                .getColumns()
+                                .get(leafIndex)
+                                .setColumn_index_offset(offset)
+                                .setColumn_index_length((int) (output.getCount() - offset));
+                    }
+                }
             }
             for (RowGroup rowGroup : descriptions) {
                 for (ColumnChunk chunk : rowGroup.getColumns()) {

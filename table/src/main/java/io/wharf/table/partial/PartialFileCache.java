@@ -11,6 +11,7 @@ import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.cache.FileScan;
 import io.wharf.table.state.StoredFile;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -75,6 +76,14 @@ public record PartialFileCache(DataFileCache storedColumns) implements DataFileC
                 ? new RowResolver(new PartialFile((StoredFile) file).selectRows(columns, positions), columns)
                         .readColumns(columns)
                 : storedColumns.readRows(file, columns, positions);
+    }
+
+    @Override
+    public void retainPagesInRange(
+            DataFile file, ColumnDefinition column, long minimum, long maximum, BitSet positions) {
+        if (!file.inheritsColumn(column)) {
+            storedColumns.retainPagesInRange(file, column, minimum, maximum, positions);
+        }
     }
 
     private static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {

@@ -124,6 +124,13 @@ public final class ColumnCache implements AutoCloseable {
         tablesByObjectKey.remove(objectKey, table);
     }
 
+    /** Returns the rows of {@link UnindexedScans#describeScans} for all tables. */
+    public List<Map<String, Object>> listUnindexedScans() {
+        return tables.entrySet().stream()
+                .flatMap(table -> table.getValue().getUnindexedScans().describeScans(table.getKey()))
+                .toList();
+    }
+
     /** Returns a count that rises before any file is unmapped. A query that still reads that file gets IllegalStateException. */
     public long getUnmapCount() {
         return storage.getUnmapCount();
@@ -199,8 +206,11 @@ public final class ColumnCache implements AutoCloseable {
 
     /** Returns whether {@code sizeBytes} of {@code file} leave a third of the disk budget free. */
     boolean hasFreeCapacity(FileStructures file, long sizeBytes) {
-        return fitsInHeap(file, sizeBytes)
-                || sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
+        return fitsInHeap(file, sizeBytes) || hasFreeDiskCapacity(sizeBytes);
+    }
+
+    boolean hasFreeDiskCapacity(long sizeBytes) {
+        return sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
     }
 
     /** Like {@link #hasCapacityForScans}, but the free heap counts only if all of {@code files} can use it. */

@@ -49,7 +49,7 @@ final class LazyStructure<T> {
 
     /** Queues the build for a query that waits for {@code awaitedBytes} in all, unless it is queued for as small a query. */
     synchronized CompletableFuture<T> requestBuild(long awaitedBytes) {
-        int sizeClass = (Long.SIZE - Long.numberOfLeadingZeros(awaitedBytes)) / 2;
+        int sizeClass = LoaderPools.getSizeClass(awaitedBytes);
         PendingBuild<T> pending = pendingBuild;
         CompletableFuture<T> result = pending == null ? new CompletableFuture<>() : pending.result;
         if (pending == null || sizeClass < pending.sizeClass) {

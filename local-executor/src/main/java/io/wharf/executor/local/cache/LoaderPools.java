@@ -61,6 +61,10 @@ final class LoaderPools implements AutoCloseable {
         return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     }
 
+    static int getSizeClass(long awaitedBytes) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(awaitedBytes)) / 2;
+    }
+
     /** Queues a build for which a query waits, before those of a higher {@code sizeClass}. */
     void queueAwaitedBuild(int sizeClass, Runnable build) {
         loaders.execute(new AwaitedBuild(sizeClass, buildCount.getAndIncrement(), build));

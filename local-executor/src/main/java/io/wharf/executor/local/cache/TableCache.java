@@ -18,6 +18,7 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.cache.NewestFiles;
+import io.wharf.table.cache.ReadStatistics;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,22 +30,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to the cached structures of one table. It decides when cold files are loaded. Thread-safe. */
 public final class TableCache {
     private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
+    private static final int MAX_ALWAYS_EXAMINED_FILE_COUNT = 8;
 
     /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
     private static final int MAX_VISITED_FILE_COUNT = 10_000;
-
-    /** A search of a stored index takes about as much CPU time as the load of this many bytes. */
-    private static final long STORED_INDEX_SEARCH_COST = 1 << 20;
-
-    /** The same for one page of a row that it finds. */
-    private static final long PAGE_READ_COST = 16 << 10;
 
     /** Some live rows of one segment. */
     public record SegmentRows(SegmentReader reader, IntArrayList positions) {
@@ -62,6 +59,7 @@ public final class TableCache {
 
     private final ColumnCache cache;
     private final ColdLookups coldLookups;
+    private final UnindexedScans unindexedScans = new UnindexedScans();
     private final TableUsage usage = new TableUsage();
     private final Map<String, FileStructures> files = new ConcurrentHashMap<>();
     private final Cache<List<ColumnUse>, ScanLoadPolicy> loadPolicies = Caffeine.newBuilder()
@@ -69,7 +67,7 @@ public final class TableCache {
             .executor(Runnable::run)
             .build();
 
-    private final Cache<List<ColumnUse>, AtomicLong> storedIndexSearchCosts = Caffeine.newBuilder()
+    private final Cache<List<ColumnUse>, AtomicLong> coldScanCosts = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_REQUEST_COUNT)
             .expireAfterWrite(Duration.ofMinutes(1))
             .executor(Runnable::run)
@@ -89,6 +87,10 @@ public final class TableCache {
         return usage;
     }
 
+    public UnindexedScans getUnindexedScans() {
+        return unindexedScans;
+    }
+
     public SegmentReader openSegment(Segment segment) {
         return new SegmentReader(
                 segment,
@@ -98,58 +100,95 @@ public final class TableCache {
                 });
     }
 
-    /** Returns whether all of {@code readers} have {@code uses}. */
-    public boolean isLoaded(List<SegmentReader> readers, List<ColumnUse> uses) {
-        ColumnDemand demand = usage.createDemand(uses, true);
-        for (SegmentReader reader : readers) {
-            if (reader.getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
-                return false;
-            }
+    /**
+     * Records a scan of {@code readers}, and returns those that lack some of {@code uses}. The structures of a scan that {@code hasStoredIndex}
+     * are optional, so in a full cache they have only the priority of lookups.
+     */
+    public List<ColdFile> listColdFiles(
+            TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, boolean hasStoredIndex) {
+        ColumnDemand demand = usage.createDemand(uses, !hasStoredIndex || cache.hasFreeDiskCapacity(0));
+        if (!demand.isScan()) {
+            readers.forEach(TableCache::countLookup);
         }
-        return true;
+        List<ColdFile> coldFiles = findColdFiles(table, readers, demand);
+        if (coldFiles.isEmpty()) {
+            usage.recordScan(uses, demand.clockSeconds());
+        }
+        return coldFiles;
+    }
+
+    private static void countLookup(SegmentReader reader) {
+        if (reader.getStructures() instanceof FileStructures file) {
+            file.countLookup();
+        }
+    }
+
+    /** Returns whether the missing {@code uses} of {@code coldFiles} would leave the cache free capacity. */
+    public boolean hasFreeCapacity(List<ColdFile> coldFiles, List<ColumnUse> uses) {
+        long missingBytes = sumValues(coldFiles, file -> file.estimateMissingBytes(uses));
+        return coldFiles.stream().allMatch(file -> cache.hasFreeCapacity(file.getStructures(), missingBytes));
+    }
+
+    private static long sumValues(List<ColdFile> coldFiles, ToLongFunction<FileStructures> getValue) {
+        return coldFiles.stream()
+                .map(ColdFile::getStructures)
+                .mapToLong(getValue)
+                .sum();
     }
 
     /**
-     * Records a search that replaced a scan of {@code readers}, and found {@code rowCount} rows. Their structures load in the background once
-     * a minute's searches have cost as much, if they fit.
+     * Records a scan that read pages of {@code coldFiles}, in the time that a load of {@code cost} bytes takes. Their {@code uses} load in the background once
+     * a minute's scans have cost as much, if they fit.
      */
-    public void recordStoredIndexSearch(List<SegmentReader> readers, List<ColumnUse> uses, long rowCount) {
-        long cost = STORED_INDEX_SEARCH_COST + rowCount * uses.size() * PAGE_READ_COST;
-        long spentCost = storedIndexSearchCosts.get(uses, _ -> new AtomicLong()).addAndGet(cost);
-        // The decision takes time in the number of files, so it is made only when the cost has doubled.
-        if (Long.highestOneBit(spentCost) <= spentCost - cost) {
+    public void recordColdScan(List<ColdFile> coldFiles, List<ColumnUse> uses, long cost, boolean hasStoredIndex) {
+        long spentCost = coldScanCosts.get(uses, _ -> new AtomicLong()).addAndGet(cost);
+        // The decision takes time in the number of files, so among many it is made only when the cost has doubled.
+        if ((coldFiles.size() > MAX_ALWAYS_EXAMINED_FILE_COUNT && Long.highestOneBit(spentCost) <= spentCost - cost)
+                || spentCost < sumValues(coldFiles, file -> file.estimateMissingCost(uses))) {
             return;
         }
-        List<FileStructures> dataFiles = readers.stream()
-                .flatMap(reader ->
-                        reader.getStructures() instanceof FileStructures file ? Stream.of(file) : Stream.empty())
-                .toList();
-        long missingBytes = dataFiles.stream()
-                .mapToLong(file -> file.estimateMissingBytes(uses))
-                .sum();
-        if (spentCost
-                        >= dataFiles.stream()
-                                .mapToLong(file -> file.estimateMissingCost(uses))
-                                .sum()
-                && cache.hasCapacityForFiles(dataFiles, missingBytes)) {
-            storedIndexSearchCosts.invalidate(uses);
-            startBackgroundLoad(dataFiles, uses);
+        List<FileStructures> structures = Lists.transform(coldFiles, ColdFile::getStructures);
+        long missingBytes = sumValues(coldFiles, file -> file.estimateMissingBytes(uses));
+        if (hasStoredIndex
+                ? structures.stream().allMatch(file -> cache.hasCapacityForLookups(file, missingBytes))
+                : cache.hasCapacityForFiles(structures, missingBytes)) {
+            coldScanCosts.invalidate(uses);
+            startBackgroundLoad(structures, usage.createDemand(uses, !hasStoredIndex));
         }
     }
 
-    private void startBackgroundLoad(List<FileStructures> coldFiles, List<ColumnUse> uses) {
-        usage.recordScan(uses, ColumnCache.getClockSeconds());
+    private void startBackgroundLoad(List<FileStructures> coldFiles, ColumnDemand demand) {
+        usage.recordScan(demand.uses(), demand.clockSeconds());
         startWarming(
                 Lists.transform(coldFiles, FileStructures::getFile),
-                usage.createDemand(uses, true),
+                demand,
                 cache.getPools().getBackgroundLoaders());
+    }
+
+    /** Applies {@code read} to {@code inputs} in parallel, behind the loads and reads of fewer than {@code sizeBytes}. Lookups do not wait for it. */
+    public <T, R> List<R> runPageReads(List<T> inputs, long sizeBytes, Function<T, R> read, Cancellation cancellation) {
+        Executor loaders = ReadStatistics.wrapExecutor(
+                task -> cache.getPools().queueAwaitedBuild(LoaderPools.getSizeClass(sizeBytes), task));
+        return cache.getLoadAdmission().callRead(() -> {
+            List<CompletableFuture<R>> tasks = inputs.stream()
+                    .map(input -> CompletableFuture.supplyAsync(
+                            () -> {
+                                cancellation.throwIfCancelled();
+                                return read.apply(input);
+                            },
+                            loaders))
+                    .toList();
+            LoaderPools.awaitTasks(tasks, cancellation);
+            return tasks.stream().map(CompletableFuture::resultNow).toList();
+        });
     }
 
     /** Loads what {@code readers} lack of {@code uses}, or throws {@link FallbackException} if that is not worthwhile. */
     public void admitScan(
             TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, Cancellation cancellation) {
         ColumnDemand demand = usage.createDemand(uses, true);
-        List<FileStructures> coldFiles = findColdFiles(table, readers, demand);
+        List<FileStructures> coldFiles =
+                new ArrayList<>(Lists.transform(findColdFiles(table, readers, demand), ColdFile::getStructures));
         if (!coldFiles.isEmpty()) {
             admitLoad(readers, coldFiles, uses);
         }
@@ -171,9 +210,7 @@ public final class TableCache {
         usage.recordLookup(uses, demand.clockSeconds());
         for (SegmentRows rows : found) {
             usage.recordLookupAddress(rows.reader().getRowAddress(rows.reader().getRowCount() - 1));
-            if (rows.reader().getStructures() instanceof FileStructures file) {
-                file.countLookup();
-            }
+            countLookup(rows.reader());
         }
         return findColdFiles(table, Lists.transform(found, SegmentRows::reader), demand)
                         .isEmpty()
@@ -281,14 +318,14 @@ public final class TableCache {
                 });
     }
 
-    private List<FileStructures> findColdFiles(TableSnapshot table, List<SegmentReader> readers, ColumnDemand demand) {
+    private List<ColdFile> findColdFiles(TableSnapshot table, List<SegmentReader> readers, ColumnDemand demand) {
         if (recentSnapshot == null) {
             recentSnapshot = table;
         }
-        List<FileStructures> coldFiles = new ArrayList<>();
+        List<ColdFile> coldFiles = new ArrayList<>();
         for (SegmentReader reader : readers) {
             if (reader.getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
-                coldFiles.add(file);
+                coldFiles.add(new ColdFile(reader, cache.getFiles()));
             }
         }
         return coldFiles;
@@ -324,7 +361,7 @@ public final class TableCache {
                 .decideLoad(
                         new ScanLoadPolicy.Scan(structureBytes, loadCost, downloadBytes, indexed), System.nanoTime());
         if (decision == ScanLoadPolicy.Decision.START_LOAD) {
-            startBackgroundLoad(coldFiles, uses);
+            startBackgroundLoad(coldFiles, usage.createDemand(uses, true));
         }
         if (decision != ScanLoadPolicy.Decision.AWAIT_LOAD) {
             throw new FallbackException("the columns are not cached");

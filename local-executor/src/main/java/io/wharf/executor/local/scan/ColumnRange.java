@@ -114,6 +114,18 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
         return !bounds.hasNull() && bounds.minimum() >= minimum && bounds.maximum() <= maximum;
     }
 
+    /** Returns the indexes of the {@code values} that are in the range. */
+    IntArrayList findMatches(LongVector values) {
+        IntArrayList indexes = new IntArrayList();
+        long[] slots = values.getValues();
+        for (int index = 0; index < values.size(); index++) {
+            if (slots[index] >= minimum && slots[index] <= maximum && !values.isNull(index)) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
+    }
+
     /** Removes those of {@code rows}, numbered as for {@link SegmentReader#getValues}, that are outside the range. */
     void retainMatches(SegmentReader reader, IntArrayList rows) {
         StoredColumn values = reader.getValues(column);

@@ -108,6 +108,18 @@ final class IndexAccess {
                                         .anyMatch(condition -> new ConstantMatches().tryMatch(condition, conjunct))));
     }
 
+    /** Returns whether one of {@code probes} lists the values of the first key. */
+    boolean hasEquality(List<IndexProbe> probes) {
+        for (IndexProbe probe : probes) {
+            if (probe instanceof IndexProbe.Keys keys
+                    && keys.filter().columns().getFirst().id()
+                            == keyColumns.getFirst().id()) {
+                return !isPartial();
+            }
+        }
+        return false;
+    }
+
     String getIndexName() {
         return layout.getDefinition().name();
     }

@@ -5,6 +5,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.cache.ColdFile;
 import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
@@ -67,27 +68,42 @@ record SegmentSelector(
         if (primaryKeys != null) {
             return selectByPrimaryKeys(primaryKeys);
         }
-        List<IndexProbe> columnProbes = listColumnProbes(probes);
-        List<ColumnUse> uses = listUses(columnProbes);
         List<SegmentReader> readers =
                 tryOpenSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
-        if (!storedIndexes.isEmpty() && (readers == null || !cache.isLoaded(readers, uses))) {
-            StoredIndexSelector selector = new StoredIndexSelector(this, storedIndexes, probes);
-            BoundScan scan =
-                    selector.trySelectRows(readers == null ? table.getRowCount() : countRows(readers), firstRows);
-            if (scan != null) {
-                if (readers != null) {
-                    cache.recordStoredIndexSearch(readers, uses, selector.getReadRowCount());
-                }
-                return scan;
-            }
+        if (readers != null) {
+            return scanReaders(readers, probes, storedIndexes, firstRows);
         }
-        readers = readers != null ? readers : Objects.requireNonNull(tryOpenSegments(Integer.MAX_VALUE));
-        cache.admitScan(table, readers, uses, execution.getContext().cancellation());
-        return selectByIndexes(readers, columnProbes);
+        BoundScan scan =
+                new StoredIndexSelector(this, storedIndexes, probes).trySelectRows(table.getRowCount(), firstRows);
+        return scan != null
+                ? scan
+                : scanReaders(Objects.requireNonNull(tryOpenSegments(Integer.MAX_VALUE)), probes, List.of(), null);
     }
 
-    /** Returns the scan of only {@code segments}. */
+    private BoundScan scanReaders(
+            List<SegmentReader> readers,
+            List<IndexProbe> probes,
+            List<IndexAccess> storedIndexes,
+            @Nullable FirstRowConsumer firstRows) {
+        List<IndexProbe> columnProbes = listColumnProbes(probes);
+        List<ColumnUse> uses = listUses(columnProbes);
+        boolean hasStoredIndex = false;
+        for (IndexAccess index : storedIndexes) {
+            hasStoredIndex |= index.hasEquality(columnProbes);
+        }
+        List<ColdFile> coldFiles = cache.listColdFiles(table, readers, uses, hasStoredIndex);
+        if (coldFiles.isEmpty()) {
+            return selectByIndexes(readers, columnProbes);
+        }
+        ColdScan cold =
+                new ColdScan(this, readers, coldFiles, uses, new ScanBounds(ranges, columnProbes), hasStoredIndex);
+        BoundScan scan = storedIndexes.isEmpty()
+                ? null
+                : cold.trySearchIndexes(new StoredIndexSelector(this, storedIndexes, probes), firstRows);
+        return scan != null ? scan : cold.readFiles();
+    }
+
+    /** Returns the scan of {@code segments}, which a stored index does not cover yet. */
     BoundScan scanSegments(List<Segment> segments, List<IndexProbe> probes) {
         List<IndexProbe> columnProbes = listColumnProbes(probes);
         Predicate<StatisticsSource> mayMatch = bindFileTest();
@@ -95,14 +111,13 @@ record SegmentSelector(
                 .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
                 .toList();
         List<SegmentReader> readers = unpruned.stream().map(cache::openSegment).toList();
-        if (unpruned.stream().anyMatch(segment -> segment.data() instanceof DataFile)) {
-            cache.admitScan(
-                    table,
-                    readers,
-                    listUses(columnProbes),
-                    execution.getContext().cancellation());
-        }
-        return selectByIndexes(readers, columnProbes);
+        List<ColumnUse> uses = listUses(columnProbes);
+        List<ColdFile> coldFiles = unpruned.stream().anyMatch(segment -> segment.data() instanceof DataFile)
+                ? cache.listColdFiles(table, readers, uses, false)
+                : List.of();
+        return coldFiles.isEmpty()
+                ? selectByIndexes(readers, columnProbes)
+                : new ColdScan(this, readers, coldFiles, uses, new ScanBounds(ranges, columnProbes), true).readFiles();
     }
 
     private Predicate<StatisticsSource> bindFileTest() {
@@ -125,7 +140,7 @@ record SegmentSelector(
         return readers;
     }
 
-    private static long countRows(List<SegmentReader> readers) {
+    static long countRows(List<SegmentReader> readers) {
         long rowCount = 0;
         for (SegmentReader reader : readers) {
             rowCount += reader.getRowCount();
@@ -226,7 +241,7 @@ record SegmentSelector(
         return new SegmentScan(rows.reader(), ranges, Positions.of(rows.positions()));
     }
 
-    private BoundScan selectByIndexes(List<SegmentReader> readers, List<IndexProbe> probes) {
+    BoundScan selectByIndexes(List<SegmentReader> readers, List<IndexProbe> probes) {
         long rowCount = countRows(readers);
         probes.sort(Comparator.comparingInt(IndexProbe::getLookupCount));
         extendBudgetForLookups(probes, readers.size(), rowCount);

@@ -8,11 +8,11 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.table.Segment;
 import io.wharf.table.index.IndexReader;
 import io.wharf.table.run.EntryBuffer;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -27,10 +27,10 @@ final class StoredIndexSelector {
     private static final int SUFFICIENT_CANDIDATE_COUNT = 4;
 
     private static final int MIN_CANDIDATE_LIMIT = 4096;
-    private static final int MAX_CANDIDATE_LIMIT = 100_000;
+    static final int MAX_CANDIDATE_LIMIT = 100_000;
 
-    /** A larger share of the rows is on nearly all pages, which a scan reads faster. */
-    private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 128;
+    /** Filtering the pages finds a larger share of the rows faster. */
+    private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 32;
 
     private static final int ORDERED_BATCH_GROWTH = 4;
 
@@ -191,7 +191,7 @@ final class StoredIndexSelector {
 
     /** Restores the columns that the entries have, and reads only the others from the table. */
     private List<SegmentScan> decodeRows(Candidates candidates, long[] addresses) {
-        Map<Long, Integer> entryIndexesByAddress = HashMap.newHashMap(addresses.length);
+        Long2IntMap entryIndexesByAddress = new Long2IntOpenHashMap(addresses.length);
         for (int index = 0; index < addresses.length; index++) {
             entryIndexesByAddress.put(addresses[index], index);
         }
@@ -208,8 +208,7 @@ final class StoredIndexSelector {
         for (TableCache.SegmentRows rows : found) {
             int[] entryIndexes = rows.positions()
                     .intStream()
-                    .map(position -> Objects.requireNonNull(
-                            entryIndexesByAddress.get(rows.reader().getRowAddress(position))))
+                    .map(position -> entryIndexesByAddress.get(rows.reader().getRowAddress(position)))
                     .toArray();
             TableCache.SegmentRows read = otherValues.next();
             List<ColumnVector> values = columns.stream()
