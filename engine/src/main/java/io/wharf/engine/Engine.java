@@ -41,6 +41,7 @@ import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.WriteCombiners;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.bucket.BucketLoader;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.store.StoreUnavailableException;
 import java.util.List;
@@ -99,7 +100,8 @@ public final class Engine implements SqlService, AutoCloseable {
                 new QueryHistory(commitService.getEnvironment().store(), options.nodeId(), options.groupName()),
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(),
-                timer);
+                timer,
+                new AtomicReference<>());
         accessMigration = new AccessMigration(services.policies());
         snapshotAccount = MemoryPool.HEAP.openAccount(
                 MemoryUse.OPEN_SNAPSHOTS, options.sessionLimits().maxSnapshotBytes());
@@ -206,6 +208,10 @@ public final class Engine implements SqlService, AutoCloseable {
 
     public List<RunningStatement> listRunningStatements() {
         return services.sessions().listRunningStatements();
+    }
+
+    public void setBucketLoader(BucketLoader loader) {
+        services.bucketLoader().set(loader);
     }
 
     @Override

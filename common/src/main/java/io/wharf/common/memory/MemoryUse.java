@@ -30,6 +30,7 @@ public enum MemoryUse {
     PEER_READS(Kind.SESSION, 3, "blocks that are being read for other nodes"),
     BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
+    BUCKET_FILES(Kind.SESSION, 25, "the rows of files that COPY reads or writes in buckets"),
     UNTRACKED(Kind.SESSION, 100, "objects that only the garbage collector has measured"),
 
     /** A worker process has no other use, so it may take the reserve. */

@@ -21,7 +21,7 @@ public final class Utf8 {
         return new String(bytes, offset, length, StandardCharsets.UTF_8);
     }
 
-    static boolean isValidText(byte[] bytes, int offset, int length) {
+    public static boolean isValidText(byte[] bytes, int offset, int length) {
         int end = offset + length;
         int index = skipAsciiWords(bytes, offset, end);
         if (index == end

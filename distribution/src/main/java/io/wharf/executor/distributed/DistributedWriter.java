@@ -5,7 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.Cancellation;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.bucket.BucketLoader;
+import io.wharf.executor.bucket.BucketStore;
 import io.wharf.executor.proto.WriteRequest;
 import io.wharf.executor.proto.WriteResponse;
 import io.wharf.optimizer.pruning.ConstantFolder;
@@ -107,6 +110,13 @@ public final class DistributedWriter implements WriteSplitter {
                         return coordinator.writeParts(division.partFactory.apply(coordinator), progress);
                     }
                 });
+    }
+
+    /** Lets this node coordinate and run the tasks of COPY from {@code store}. {@code executor} evaluates their defaults and checks. */
+    public BucketLoader createLoader(BucketStore store, QueryExecutor executor) {
+        LoadWorker worker = new LoadWorker(store, executor, localWorker.getStorage());
+        localWorker.setLoadWorker(worker);
+        return new DistributedLoader(worker, peerSupplier, this::createClient, settings);
     }
 
     /** A statement that skips repeated rows or keys needs all changes of one row or key in one part. */

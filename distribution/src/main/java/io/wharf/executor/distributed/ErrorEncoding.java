@@ -15,6 +15,7 @@ final class ErrorEncoding {
                 .setMessage(String.valueOf(error.getMessage()));
         Optional.ofNullable(error.getDetail()).ifPresent(record::setDetail);
         Optional.ofNullable(error.getHint()).ifPresent(record::setHint);
+        Optional.ofNullable(error.getContext()).ifPresent(record::setContext);
         WharfException.Subject subject = error.getSubject();
         if (subject != null) {
             ErrorRecord.Subject.Builder stored = record.getSubjectBuilder()
@@ -30,6 +31,7 @@ final class ErrorEncoding {
         WharfException error = new WharfException(SqlState.valueOf(record.getSqlState()), record.getMessage());
         error = record.hasDetail() ? error.withDetail(record.getDetail()) : error;
         error = record.hasHint() ? error.withHint(record.getHint()) : error;
+        error = record.hasContext() ? error.withContext(record.getContext()) : error;
         ErrorRecord.Subject subject = record.getSubject();
         return record.hasSubject()
                 ? error.withSubject(new WharfException.Subject(

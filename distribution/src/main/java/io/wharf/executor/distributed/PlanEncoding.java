@@ -17,12 +17,15 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +38,14 @@ final class PlanEncoding {
 
     /** Throws a {@link WharfException} if the plan calls a function that its name and argument types do not identify. */
     static ByteString encodePlan(Plan plan) {
+        return encodeValue(Plan.class, plan);
+    }
+
+    static <T> ByteString encodeValue(Class<T> type, T value) {
         ByteString.Output bytes = ByteString.newOutput();
         CodedOutputStream output = CodedOutputStream.newInstance(bytes);
         try {
-            writeValue(output, Plan.class, plan);
+            writeValue(output, type, value);
             output.flush();
         } catch (IOException | ReflectiveOperationException exception) {
             throw new IllegalStateException("cannot encode the plan", exception);
@@ -55,8 +62,12 @@ final class PlanEncoding {
     }
 
     static Plan decodePlan(ByteString bytes) {
+        return decodeValue(Plan.class, bytes);
+    }
+
+    static <T> T decodeValue(Class<T> type, ByteString bytes) {
         try {
-            return readRequired(bytes.newCodedInput(), Plan.class);
+            return readRequired(bytes.newCodedInput(), type);
         } catch (IOException | ReflectiveOperationException exception) {
             throw new IllegalArgumentException("cannot decode a plan of " + bytes.size() + " bytes", exception);
         }
@@ -72,9 +83,10 @@ final class PlanEncoding {
             case null -> {}
             case Boolean flag -> output.writeBoolNoTag(flag);
             case Number number -> output.writeSInt64NoTag(number.longValue());
+            case Character character -> output.writeSInt64NoTag(character);
             case String text -> output.writeStringNoTag(text);
             case Enum<?> constant -> output.writeStringNoTag(constant.name());
-            case List<?> elements -> {
+            case Collection<?> elements -> {
                 output.writeInt32NoTag(elements.size());
                 for (Object element : elements) {
                     writeValue(output, ((ParameterizedType) type).getActualTypeArguments()[0], element);
@@ -159,7 +171,8 @@ final class PlanEncoding {
             return entries;
         }
         if (type instanceof ParameterizedType listType) {
-            List<@Nullable Object> elements = new ArrayList<>();
+            Collection<@Nullable Object> elements =
+                    listType.getRawType() == Set.class ? new HashSet<>() : new ArrayList<>();
             for (int remainingCount = input.readInt32(); remainingCount > 0; remainingCount--) {
                 elements.add(readValue(input, listType.getActualTypeArguments()[0]));
             }
@@ -170,7 +183,9 @@ final class PlanEncoding {
             return input.readBool();
         } else if (declaredClass == int.class || declaredClass == Integer.class) {
             return Math.toIntExact(input.readSInt64());
-        } else if (declaredClass == long.class) {
+        } else if (declaredClass == char.class) {
+            return (char) input.readSInt64();
+        } else if (declaredClass == long.class || declaredClass == Long.class) {
             return input.readSInt64();
         } else if (declaredClass == String.class) {
             return input.readString();

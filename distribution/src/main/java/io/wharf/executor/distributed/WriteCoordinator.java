@@ -7,6 +7,8 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.executor.ChangeWriter;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.bucket.BucketLoader;
+import io.wharf.executor.bucket.BucketStore;
 import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.WriteRequest;
 import io.wharf.executor.proto.WriteResponse;
@@ -26,7 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -105,6 +109,31 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                         () -> createRequest(write)
                                 .setTarget(assembler.encodeTarget(write.table(), listDeletableSegments(part)))))
                 .toList();
+        return runWriteTasks(tasks, (_, rowCount) -> progress.accept(rowCount));
+    }
+
+    /** As {@link #writeParts}, for the tasks of a COPY from a bucket. */
+    WriteSplitter.Result loadParts(List<BucketStore.LoadTask> loadTasks, Consumer<BucketLoader.LoadReport> listener) {
+        List<String> nodeIds = scheduler.getNodeIds();
+        List<TaskScheduler.Task<WriteResponse>> tasks = new ArrayList<>();
+        for (BucketStore.LoadTask task : loadTasks) {
+            tasks.add(createRequestTask(
+                    nodeIds.get(tasks.size() % nodeIds.size()),
+                    () -> createRequest(write)
+                            .setQuery(queryTemplate)
+                            .setTarget(assembler.encodeTarget(write.table(), List.of()))
+                            .setLoadTask(PlanEncoding.encodeValue(BucketStore.LoadTask.class, task))
+                            .build()));
+        }
+        return runWriteTasks(
+                tasks,
+                (response, _) -> listener.accept(
+                        PlanEncoding.decodeValue(BucketLoader.LoadReport.class, response.getLoadReport())));
+    }
+
+    /** {@code listener} receives each response that counts, and the row count so far. */
+    private WriteSplitter.Result runWriteTasks(
+            List<TaskScheduler.Task<WriteResponse>> tasks, ObjLongConsumer<WriteResponse> listener) {
         Map<String, List<Integer>> partIndexesByNodeId = new HashMap<>();
         AtomicLong rowCount = new AtomicLong();
         runStage("write", tasks, (partIndex, nodeId, response) -> {
@@ -112,7 +141,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                 throw ChangeWriter.createRepeatedRowError(write.kind());
             }
             partIndexesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(partIndex);
-            progress.accept(rowCount.addAndGet(response.getRowCount()));
+            listener.accept(response, rowCount.addAndGet(response.getRowCount()));
         });
         assembler.stageFiles();
         // Each node checks the files that it wrote, whose key indexes it has cached.

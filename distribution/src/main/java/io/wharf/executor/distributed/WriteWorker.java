@@ -16,6 +16,8 @@ import io.wharf.executor.proto.WriteResponse;
 import io.wharf.sql.command.Write;
 import io.wharf.table.TableStorage;
 import io.wharf.table.write.PartTargets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of distributed writes. A task only uploads new files, so running it twice does no harm. */
 public final class WriteWorker {
@@ -24,12 +26,21 @@ public final class WriteWorker {
     private final ScanWorker scanWorker;
     private final QueryExecutor executor;
     private final TableStorage storage;
+    private volatile @Nullable LoadWorker loadWorker;
 
     /** {@code executor} runs the queries of parts on this node alone. */
     public WriteWorker(ScanWorker scanWorker, QueryExecutor executor, TableStorage storage) {
         this.scanWorker = scanWorker;
         this.executor = executor;
         this.storage = storage;
+    }
+
+    void setLoadWorker(LoadWorker worker) {
+        loadWorker = worker;
+    }
+
+    TableStorage getStorage() {
+        return storage;
     }
 
     public void registerHandler(RpcServer server) {
@@ -43,8 +54,12 @@ public final class WriteWorker {
             PartTargets.checkKeys(storage, request.getKeyCheck(), ChangeWriter.getKeyPolicy(repeatPolicy));
             return WriteResponse.getDefaultInstance();
         }
-        PartTargets.Target target = PartTargets.decodeTarget(storage, request.getTarget());
         ExecutionContext context = scanWorker.createContext(request.getQuery(), session, cancellation);
+        if (!request.getLoadTask().isEmpty()) {
+            return Objects.requireNonNull(loadWorker, "this node loads no files")
+                    .runRemoteTask(request, context);
+        }
+        PartTargets.Target target = PartTargets.decodeTarget(storage, request.getTarget());
         try (ChangeWriter writer = new ChangeWriter(
                 Write.Kind.valueOf(request.getKind()),
                 repeatPolicy,

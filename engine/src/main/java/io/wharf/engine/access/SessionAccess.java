@@ -270,9 +270,12 @@ public final class SessionAccess {
                                 .selectPolicies(table.getAccessList(principal.getPolicy()), null)
                                 .isEmpty())
                 .isPresent();
-        return isReadable
-                ? error
-                : new WharfException(error.getSqlState(), String.valueOf(error.getMessage())).withSubject(subject);
+        if (isReadable) {
+            return error;
+        }
+        WharfException redacted =
+                new WharfException(error.getSqlState(), String.valueOf(error.getMessage())).withSubject(subject);
+        return error.getContext() == null ? redacted : redacted.withContext(error.getContext());
     }
 
     /** Returns the DDL of {@code command} with its changes to access lists, or null if it has none. */

@@ -113,6 +113,8 @@ final class CommandExecutor {
         return switch (statement.getLastPlan().getCommand()) {
             case Command.Query _ -> Results.createCounted("SELECT", startQuery(run, endsTransaction));
             case Command.LockingQuery _ -> executeLockingQuery(run);
+            case Command.CopyFrom copy
+            when copy.bucket() != null -> new BucketCopy(session, run).loadFiles(endsTransaction);
             case Command.CopyTo _ -> executeCopyTo(run, endsTransaction);
             case Command.Explain explain -> executeExplain(run, explain);
             case Command.DeclareCursor _ -> declareCursor(run);
@@ -238,6 +240,10 @@ final class CommandExecutor {
     }
 
     private StatementResult executeCopyTo(StatementRun run, boolean endsTransaction) {
+        if (run.getStatement().getLastPlan().getCommand() instanceof Command.CopyTo export && export.bucket() != null) {
+            return new BucketCopy(session, run)
+                    .exportRows(export.bucket().url(), () -> startQuery(run, endsTransaction));
+        }
         try (RowStream rows = startQuery(run, endsTransaction)) {
             Command.CopyTo copy =
                     (Command.CopyTo) run.getStatement().getLastPlan().getCommand();

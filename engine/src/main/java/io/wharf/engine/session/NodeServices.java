@@ -11,6 +11,7 @@ import io.wharf.engine.lock.LockService;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.bucket.BucketLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,4 +41,5 @@ public record NodeServices(
         QueryHistory queryHistory,
         Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
         AtomicReference<@Nullable SubscriptionHandler> subscriptions,
-        ScheduledExecutorService timer) {}
+        ScheduledExecutorService timer,
+        AtomicReference<@Nullable BucketLoader> bucketLoader) {}

@@ -257,7 +257,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
 
     @Override
     public boolean receivesCopyData() {
-        return plan.getCommand() instanceof Command.CopyFrom;
+        return plan.getCommand() instanceof Command.CopyFrom copy && copy.bucket() == null;
     }
 
     /** Returns the plan of the last binding, which may be stale. The class of its command never changes. */

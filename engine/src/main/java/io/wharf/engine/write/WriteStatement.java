@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ import org.jspecify.annotations.Nullable;
  * counts. Once the client has seen an outcome, a run with another outcome is error 40001.
  */
 public final class WriteStatement {
+    /** Inserts the rows of a COPY from a bucket. It is called once. */
+    public interface BucketLoad {
+        WriteSplitter.Result loadFiles(Command.CopyFrom copy, PreparedQuery changes, Workspace workspace);
+    }
+
     private final StatementScope scope;
     private final WriteReservation reservation;
     private final QueryExecutor executor;
@@ -53,6 +59,7 @@ public final class WriteStatement {
     private @Nullable SnapshotChange snapshotChange;
     private @Nullable WharfException lastError;
     private @Nullable StatementBatch batch;
+    private @Nullable BucketLoad bucketLoad;
     private @Nullable SourceRows sourceRows;
     private Command.@Nullable ChangeSchema lastSchemaChange;
 
@@ -84,6 +91,10 @@ public final class WriteStatement {
         batch = executions;
     }
 
+    public void setBucketLoad(BucketLoad load) {
+        bucketLoad = load;
+    }
+
     public static boolean isConflict(WharfException exception) {
         return exception.getSqlState() == SqlState.SERIALIZATION_FAILURE;
     }
@@ -109,7 +120,7 @@ public final class WriteStatement {
     }
 
     public boolean canRunAgain() {
-        return copyInput == null || copyInput.isFullyBuffered();
+        return bucketLoad == null && (copyInput == null || copyInput.isFullyBuffered());
     }
 
     /** Returns whether a run takes little time, whatever the size of the tables. */
@@ -346,6 +357,14 @@ public final class WriteStatement {
             setOutcome(result.outcome());
             return result.workspace();
         }
+        BucketLoad load = bucketLoad;
+        if (load != null) {
+            return runParts(
+                    command,
+                    write,
+                    () -> load.loadFiles(
+                            (Command.CopyFrom) command, plan.getQueries().getMainQuery(), changed));
+        }
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
         Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
@@ -355,7 +374,7 @@ public final class WriteStatement {
                 : Optional.empty();
         if (split.isPresent()) {
             try {
-                return runSplitWrite(command, write, split.get(), changed);
+                return runParts(command, write, () -> split.get().runParts(changed, scope::reportProgress));
             } catch (WharfException e) {
                 // A stage can compute a value for a row that a later join removes, so only an undivided run reports a
                 // data exception.
@@ -468,10 +487,10 @@ public final class WriteStatement {
         return workspace.cloneRows(clone.targetId(), workspace, clone.sourceId());
     }
 
-    private Workspace runSplitWrite(Command command, Write write, WriteSplitter.SplitWrite split, Workspace workspace) {
+    private Workspace runParts(Command command, Write write, Supplier<WriteSplitter.Result> parts) {
         try {
             reservation.acquireBulkPermit(scope.getCancellation());
-            WriteSplitter.Result result = split.runParts(workspace, scope::reportProgress);
+            WriteSplitter.Result result = parts.get();
             setOutcome(
                     WriteOutcome.createForRows(command, write, result.rowCount(), new ReturnedRows(write, List.of())));
             return result.workspace();

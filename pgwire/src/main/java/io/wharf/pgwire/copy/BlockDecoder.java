@@ -26,7 +26,8 @@ final class BlockDecoder {
             RowBatch rows,
             long lineCount,
             boolean endOfData,
-            @Nullable WharfException error) {}
+            @Nullable WharfException error,
+            @Nullable RowOrigins origins) {}
 
     private static final int MAX_QUOTED_VALUE_BYTES = 100;
 
@@ -36,9 +37,17 @@ final class BlockDecoder {
     private final boolean binary;
     private final RowSplitter splitter;
     private final byte[] bytes;
+    private final boolean keepsBadRows;
 
-    /** Decoding overwrites {@code bytes}. */
-    BlockDecoder(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone, RowSplitter splitter, byte[] bytes) {
+    /** Decoding overwrites {@code bytes}. See {@link CopyDecoder#keepBadRows} for {@code keepsBadRows}. */
+    BlockDecoder(
+            List<ResultColumn> columns,
+            CopyOptions options,
+            ZoneId timeZone,
+            RowSplitter splitter,
+            byte[] bytes,
+            boolean keepsBadRows) {
+        this.keepsBadRows = keepsBadRows;
         this.columns = columns;
         this.options = options;
         this.timeZone = timeZone;
@@ -55,9 +64,12 @@ final class BlockDecoder {
         long recordCount = binary && atHeader ? -1 : 0;
         int rowCount = 0;
         int position = 0;
+        RowOrigins origins = keepsBadRows ? new RowOrigins(Arrays.copyOf(bytes, length)) : null;
         try {
             for (; position < length || (binary && atHeader); atHeader = false) {
                 recordCount++;
+                int rowOffset = position;
+                long lineNumber = recordCount + splitter.getEmbeddedLineCount();
                 position = splitter.splitRow(bytes, position, length, true);
                 if (position == RowSplitter.END_OF_DATA) {
                     break;
@@ -65,19 +77,24 @@ final class BlockDecoder {
                     throw RowSplitter.createFormatError("unexpected EOF in COPY data");
                 } else if (atHeader) {
                     checkHeader();
+                } else if (origins != null) {
+                    origins.addRow(rowOffset, position, (int) lineNumber);
+                    appendRowOrNulls(builders, rowCount++, origins);
                 } else {
                     appendRow(builders);
                     rowCount++;
                 }
             }
         } catch (WharfException error) {
-            return new Result(new RowBatch(List.of(), 0), recordCount + splitter.getEmbeddedLineCount(), false, error);
+            return new Result(
+                    new RowBatch(List.of(), 0), recordCount + splitter.getEmbeddedLineCount(), false, error, null);
         }
         return new Result(
                 new RowBatch(Arrays.stream(builders).map(VectorBuilder::build).toList(), rowCount),
                 recordCount + splitter.getEmbeddedLineCount(),
                 position == RowSplitter.END_OF_DATA,
-                null);
+                null,
+                origins);
     }
 
     private void checkHeader() {
@@ -95,6 +112,26 @@ final class BlockDecoder {
                         "column name mismatch in header line field %d: got \"%s\", expected \"%s\""
                                 .formatted(index + 1, name, columns.get(index).name()));
             }
+        }
+    }
+
+    private void appendRowOrNulls(VectorBuilder[] builders, int rowIndex, RowOrigins origins) {
+        try {
+            appendRow(builders);
+        } catch (WharfException error) {
+            List<VectorBuilder> unfilled = Arrays.stream(builders)
+                    .filter(builder -> builder.size() == rowIndex)
+                    .toList();
+            unfilled.forEach(VectorBuilder::appendNull);
+            origins.getErrors()
+                    .put(
+                            rowIndex,
+                            new RowOrigins.RowError(
+                                    error.getContext() == null
+                                            ? null
+                                            : columns.get(builders.length - unfilled.size())
+                                                    .name(),
+                                    error));
         }
     }
 

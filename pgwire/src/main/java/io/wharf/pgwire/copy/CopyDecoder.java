@@ -52,6 +52,8 @@ public final class CopyDecoder implements RowStream {
     private boolean started;
     private boolean endOfInput;
     private boolean endOfBlocks;
+    private boolean keepsBadRows;
+    private @Nullable RowOrigins lastOrigins;
 
     public CopyDecoder(
             CopySource source, String tableName, List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
@@ -63,6 +65,16 @@ public final class CopyDecoder implements RowStream {
         splitter = options.format() == CopyOptions.Format.BINARY
                 ? new BinarySplitter(columns.size())
                 : new DelimitedSplitter(columns.size(), options);
+    }
+
+    /** Makes a row with a bad value or field count stay in its batch, with NULLs, and its error appear in {@link #getLastOrigins}. */
+    public void keepBadRows() {
+        keepsBadRows = true;
+    }
+
+    /** Describes the last batch. It requires {@link #keepBadRows}. */
+    public RowOrigins getLastOrigins() {
+        return Objects.requireNonNull(lastOrigins);
     }
 
     @Override
@@ -96,6 +108,10 @@ public final class CopyDecoder implements RowStream {
         pendingBytes -= block.sizeBytes();
         consumedBytes += block.sizeBytes();
         BlockDecoder.Result result = block.result().join();
+        lastOrigins = result.origins();
+        if (lastOrigins != null) {
+            lastOrigins.setPrecedingLineCount(lineCount);
+        }
         lineCount += result.lineCount();
         if (result.error() != null) {
             throw result.error();
@@ -124,7 +140,7 @@ public final class CopyDecoder implements RowStream {
                         "a row of COPY input exceeds the limit of " + MAX_ROW_BYTES + " bytes");
                 addBlock(
                         CompletableFuture.completedFuture(
-                                new BlockDecoder.Result(new RowBatch(List.of(), 0), 1, false, error)),
+                                new BlockDecoder.Result(new RowBatch(List.of(), 0), 1, false, error, null)),
                         0);
                 return;
             }
@@ -134,11 +150,13 @@ public final class CopyDecoder implements RowStream {
     private void decodeBlock(int length, int rowCount) {
         if (started) {
             byte[] bytes = Arrays.copyOfRange(input.getBytes(), position, position + length);
-            BlockDecoder decoder = new BlockDecoder(columns, options, timeZone, splitter.createSuccessor(), bytes);
+            BlockDecoder decoder =
+                    new BlockDecoder(columns, options, timeZone, splitter.createSuccessor(), bytes, keepsBadRows);
             addBlock(CompletableFuture.supplyAsync(() -> decoder.decodeRows(length, rowCount, false), WORKERS), length);
             Carriers.yieldCarrier();
         } else {
-            BlockDecoder decoder = new BlockDecoder(columns, options, timeZone, splitter, input.getBytes());
+            BlockDecoder decoder =
+                    new BlockDecoder(columns, options, timeZone, splitter, input.getBytes(), keepsBadRows);
             addBlock(CompletableFuture.completedFuture(decoder.decodeRows(length, rowCount, true)), length);
             started = true;
         }

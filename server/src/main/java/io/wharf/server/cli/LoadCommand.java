@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code wharf load}. */
-@Command(name = "load", description = "Loads CSV and Parquet files into an existing table, all or nothing.")
+@Command(name = "load", description = "Loads CSV, JSON lines and Parquet files into an existing table, all or nothing.")
 final class LoadCommand implements Callable<Integer> {
     private static final int BAR_WIDTH = 40;
 
@@ -63,7 +63,7 @@ final class LoadCommand implements Callable<Integer> {
             arity = "1..*",
             paramLabel = "PATH",
             description =
-                    "A Parquet file, a CSV file with a header (optionally gzipped), or a directory of such files.")
+                    "A Parquet file, a CSV file with a header or a JSON lines file (optionally compressed), or a directory of such files.")
     private List<Path> paths = List.of();
 
     @Override

@@ -1,5 +1,8 @@
 package io.wharf.server.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import io.wharf.server.UsageException;
 import io.wharf.store.protocol.ShardLayout;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The validated content of a configuration file. docs/operations.md describes each key. */
@@ -25,7 +29,8 @@ public record Configuration(
         Compute compute,
         @Nullable Tls clientTls,
         @Nullable Tls nodeTls,
-        Local local) {
+        Local local,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Location> locations) {
     private static final int MIN_STORAGE_NODE_COUNT = ShardLayout.REPLICA_COUNT;
     private static final int MAX_GROUP_NODE_COUNT = 100;
     /** The entry of {@link Local#groups} that describes the storage nodes. */
@@ -137,6 +142,40 @@ public record Configuration(
         }
     }
 
+    /** A prefix of a bucket that COPY may use, with credentials of its own. Superusers can read it, and can write it if {@code writeRoles} is set. */
+    public record Location(
+            String url,
+            String region,
+            @Nullable URI endpoint,
+            String accessKeyId,
+            Path secretAccessKeyFile,
+            @Nullable List<String> readRoles,
+            @Nullable List<String> writeRoles) {
+        public Location {
+            if (Stream.of(url, region, accessKeyId, secretAccessKeyFile).anyMatch(Objects::isNull)) {
+                throw new UsageException("url, region, access_key_id and secret_access_key_file must be set");
+            }
+            var _ = BucketUrl.parseUrl(url);
+        }
+
+        public S3Config readClientConfig() throws IOException {
+            return new S3(BucketUrl.parseUrl(url).bucket(), null, region, endpoint, accessKeyId, secretAccessKeyFile)
+                    .readClientConfig();
+        }
+
+        /** The endpoints are not compared, since one server can have several addresses. The warehouse's keys may lack the slash after their prefix. */
+        private void checkDisjoint(String name, S3 warehouse) {
+            BucketUrl root = BucketUrl.parseUrl(url);
+            String warehousePrefix = CharMatcher.is('/').trimFrom(Strings.nullToEmpty(warehouse.keyPrefix()));
+            if (root.bucket().equalsIgnoreCase(warehouse.bucket())
+                    && (root.getPrefix().startsWith(warehousePrefix) || warehousePrefix.startsWith(root.getPrefix()))) {
+                throw new UsageException(
+                        "locations.%s.url is %s, which overlaps the warehouse's own objects at s3://%s/%s"
+                                .formatted(name, url, root.bucket(), warehousePrefix));
+            }
+        }
+    }
+
     /** A size of 0 is derived from the machine. */
     public record Compute(
             int maxConnections,
@@ -206,6 +245,18 @@ public record Configuration(
     }
 
     public Configuration {
+        locations.forEach((name, location) -> Stream.of(storage.s3(), storage.dataS3())
+                .filter(Objects::nonNull)
+                .forEach(s3 -> location.checkDisjoint(name, s3)));
+        locations.forEach((name, location) -> locations.forEach((otherName, other) -> {
+            BucketUrl otherRoot = BucketUrl.parseUrl(other.url());
+            if (!name.equals(otherName)
+                    && BucketUrl.parseUrl(location.url())
+                            .containsUrl(new BucketUrl(otherRoot.bucket(), otherRoot.getPrefix()))) {
+                throw new UsageException(
+                        "locations.%s.url must not contain locations.%s.url".formatted(name, otherName));
+            }
+        }));
         if (nodeTls != null) {
             checkReadable("node_tls.authority_file", nodeTls.authorityFile());
         }
@@ -224,7 +275,8 @@ public record Configuration(
                 compute,
                 clientTls,
                 nodeTls,
-                local);
+                local,
+                locations);
     }
 
     private static void checkRange(String key, long value, long min, long max) {

@@ -4,6 +4,7 @@ import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
@@ -46,6 +47,27 @@ final class ExportColumn {
             default -> scalarType;
         };
         return isArray ? SqlType.createArray(type) : type;
+    }
+
+    /** Returns {@code vector} with the type of {@link #getVectorType}. */
+    ColumnVector convertVector(ColumnVector vector) {
+        if (vector.getType().equals(getVectorType())) {
+            return vector;
+        }
+        VectorBuilder builder = new VectorBuilder(getVectorType(), vector.size());
+        boolean isText = Objects.requireNonNullElse(getVectorType().elementType(), getVectorType())
+                .equals(SqlType.TEXT);
+        for (int index = 0; index < vector.size(); index++) {
+            builder.appendValue(isText ? formatScalars(vector.getValue(index)) : vector.getValue(index));
+        }
+        return builder.build();
+    }
+
+    private @Nullable Object formatScalars(@Nullable Object value) {
+        if (value instanceof List<?> elements) {
+            return elements.stream().map(this::formatScalars).toList();
+        }
+        return value == null ? null : TextFormat.formatValue(value, scalarType, ZoneOffset.UTC);
     }
 
     /** Returns the select item that converts {@code sql}, an expression of {@link #getVectorType}. */

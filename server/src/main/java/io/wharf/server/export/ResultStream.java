@@ -1,13 +1,12 @@
 package io.wharf.server.export;
 
-import com.google.common.base.Throwables;
+import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.data.vector.VectorBuilder;
-import io.wharf.server.UsageException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
@@ -15,27 +14,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checked batches of a JDBC result in text format. An exception would lose its type in DuckDB's callback, so a
+ * The batches of a JDBC result in text format. An exception would lose its type in DuckDB's callback, so a
  * failure ends the stream, and {@link #finishReading} throws it.
  */
 final class ResultStream implements RowStream {
     static final int BATCH_ROW_COUNT = 2048;
 
     private final ResultSet rows;
-    private final List<ExportColumn> columns;
+    private final List<SqlType> types;
     private long rowCount;
-    private @Nullable Exception failure;
+    private @Nullable SQLException failure;
 
-    ResultStream(ResultSet rows, List<ExportColumn> columns) {
+    ResultStream(ResultSet rows, List<SqlType> types) {
         this.rows = rows;
-        this.columns = columns;
+        this.types = types;
     }
 
     @Override
     public @Nullable RowBatch readBatch() {
         try {
             return failure == null ? fetchBatch() : null;
-        } catch (SQLException | UsageException exception) {
+        } catch (SQLException exception) {
             failure = exception;
             return null;
         }
@@ -44,8 +43,7 @@ final class ResultStream implements RowStream {
     /** Returns the row count. */
     long finishReading() throws SQLException {
         if (failure != null) {
-            Throwables.throwIfUnchecked(failure);
-            throw (SQLException) failure;
+            throw failure;
         }
         return rowCount;
     }
@@ -55,8 +53,8 @@ final class ResultStream implements RowStream {
     public void close() {}
 
     private @Nullable RowBatch fetchBatch() throws SQLException {
-        List<VectorBuilder> builders = columns.stream()
-                .map(column -> new VectorBuilder(column.getVectorType(), BATCH_ROW_COUNT))
+        List<VectorBuilder> builders = types.stream()
+                .map(type -> new VectorBuilder(type, BATCH_ROW_COUNT))
                 .toList();
         int batchRowCount = 0;
         while (batchRowCount < BATCH_ROW_COUNT && rows.next()) {
@@ -66,9 +64,7 @@ final class ResultStream implements RowStream {
             batchRowCount++;
         }
         List<ColumnVector> vectors = builders.stream().map(VectorBuilder::build).toList();
-        for (int index = 0; index < columns.size(); index++) {
-            columns.get(index).checkVector(vectors.get(index), rowCount + 1);
-        }
+
         rowCount += batchRowCount;
         return batchRowCount == 0 ? null : new RowBatch(vectors, batchRowCount);
     }

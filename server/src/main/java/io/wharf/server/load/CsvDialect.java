@@ -149,6 +149,9 @@ public record CsvDialect(
     }
 
     private String convertDate(String field, TypeKind kind, ZoneId timeZone) {
+        if (isIsoSpelling(field, kind)) {
+            return field;
+        }
         String value = PREFIXED_DATE
                 .matcher(ABBREVIATION_PERIOD.matcher(field).replaceAll(""))
                 .replaceFirst("$2$3 $1")
@@ -171,6 +174,39 @@ public record CsvDialect(
                 input.kind(),
                 kind,
                 timeZone);
+    }
+
+    /** Returns whether {@code field} is in ISO 8601 and has no part that {@code kind} lacks, so that COPY reads it exactly. */
+    private static boolean isIsoSpelling(String field, TypeKind kind) {
+        if (kind == TypeKind.DATE) {
+            return matchShape(field, 0, "0000-00-00") == field.length();
+        }
+        int offset = matchShape(
+                field, 0, field.startsWith("T", "0000-00-00".length()) ? "0000-00-00T00:00:00" : "0000-00-00 00:00:00");
+        if (offset < 0) {
+            return false;
+        }
+        for (int end = matchShape(field, offset, ".0"); end >= 0; end = matchShape(field, offset, "0")) {
+            offset = end;
+        }
+        return offset == field.length()
+                || (kind == TypeKind.TIMESTAMPTZ
+                        && (matchShape(field, offset, "Z") == field.length()
+                                || matchShape(field, offset, "+00") == field.length()
+                                || matchShape(field, offset, "+00:00") == field.length()));
+    }
+
+    /** Returns the offset after {@code shape}, in which 0 is any digit and + any sign, or -1 if {@code text} does not have it at {@code offset}. */
+    private static int matchShape(String text, int offset, String shape) {
+        boolean matches = offset + shape.length() <= text.length();
+        for (int index = 0; matches && index < shape.length(); index++) {
+            char actual = text.charAt(offset + index);
+            char expected = shape.charAt(index);
+            matches = actual == expected
+                    || (expected == '0' && actual > '0' && actual <= '9')
+                    || (expected == '+' && actual == '-');
+        }
+        return matches ? offset + shape.length() : -1;
     }
 
     private boolean isDayFirst(String field) {

@@ -1,6 +1,6 @@
 package io.wharf.server.load;
 
-import com.google.common.io.CountingInputStream;
+import com.google.common.base.CharMatcher;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
@@ -17,9 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -30,45 +28,33 @@ import org.jspecify.annotations.Nullable;
 /** A CSV file. Lines above its header, and rows without any value, are skipped. */
 final class CsvFile implements InputFile {
     private static final int BATCH_ROW_COUNT = 4096;
+    private static final int BATCH_CHARACTER_COUNT = 1 << 19;
 
     private record Field(int index, ResultColumn column, DecimalPointCheck pointCheck) {}
 
     private final CsvDialect dialect;
     private final ZoneId timeZone;
-    private final long sizeBytes;
-    private final CountingInputStream input;
+
     private final CsvHeader header;
     private final RepeatedHeaderCheck repeatedHeaderCheck;
     private final List<Field> fields;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
-    /** The line number minus the row number, at each row where that difference changes. */
-    private final TreeMap<Long, Long> lineOffsets = new TreeMap<>(Map.of(0L, 0L));
 
-    private long rowCount;
+    private final RowErrors errors;
+    private final List<CSVRecord> batchRecords = new ArrayList<>();
+    private final long[] batchLineNumbers = new long[BATCH_ROW_COUNT];
+
     private long emptyRowCount;
     private long lineNumber;
 
-    CsvFile(
-            InputStream content,
-            long sizeBytes,
-            boolean compressed,
-            TargetTable table,
-            CsvDialect dialect,
-            ZoneId timeZone)
+    CsvFile(InputStream content, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors)
             throws IOException {
         this.timeZone = timeZone;
         this.dialect = dialect;
-        this.sizeBytes = sizeBytes;
-        input = new CountingInputStream(content);
-        BufferedReader reader = new BufferedReader(new InputStreamReader(
-                compressed
-                        ? GzipCompressorInputStream.builder()
-                                .setInputStream(input)
-                                .setDecompressConcatenated(true)
-                                .get()
-                        : input,
-                dialect.encoding().newDecoder()));
+        this.errors = errors;
+        BufferedReader reader = new BufferedReader(
+                new InputStreamReader(content, dialect.encoding().newDecoder()));
         try {
             header = CsvHeader.readHeader(reader, table);
         } catch (CharacterCodingException exception) {
@@ -96,27 +82,42 @@ final class CsvFile implements InputFile {
     }
 
     @Override
-    public double getProgress() {
-        return (double) input.getCount() / (double) Math.max(1, sizeBytes);
+    public long getLineNumber(int rowIndex) {
+        return batchLineNumbers[rowIndex];
     }
 
     @Override
-    public String describeRow(long rowNumber) {
-        return "line " + (rowNumber + lineOffsets.floorEntry(rowNumber).getValue());
+    public String formatRow(int rowIndex) {
+        return batchRecords.get(rowIndex).stream()
+                .map(this::quoteField)
+                .collect(Collectors.joining(String.valueOf(header.delimiter())));
+    }
+
+    private String quoteField(@Nullable String text) {
+        return text == null
+                ? ""
+                : text.isEmpty()
+                                || CharMatcher.anyOf("\"\r\n" + header.delimiter())
+                                        .matchesAnyOf(text)
+                        ? '"' + text.replace("\"", "\"\"") + '"'
+                        : text;
     }
 
     @Override
     public @Nullable RowBatch readBatch() {
         List<List<@Nullable String>> rows = new ArrayList<>();
-        while (rows.size() < BATCH_ROW_COUNT && hasNextRecord()) {
+        batchRecords.clear();
+        long characterCount = 0;
+        while (rows.size() < BATCH_ROW_COUNT && characterCount < BATCH_CHARACTER_COUNT && hasNextRecord()) {
             CSVRecord record = records.next();
             if (isEmptyRow(record)) {
                 emptyRowCount++;
             } else {
-                rows.add(convertRecord(record));
-                rowCount++;
-                if (lineOffsets.lastEntry().getValue() != lineNumber - rowCount) {
-                    lineOffsets.put(rowCount, lineNumber - rowCount);
+                batchLineNumbers[rows.size()] = lineNumber;
+                batchRecords.add(record);
+                rows.add(convertRecord(record, rows.size()));
+                for (String text : record.values()) {
+                    characterCount += text == null ? 1 : text.length() + 1;
                 }
             }
         }
@@ -184,11 +185,15 @@ final class CsvFile implements InputFile {
         }
     }
 
-    private List<@Nullable String> convertRecord(CSVRecord record) {
+    private List<@Nullable String> convertRecord(CSVRecord record, int rowIndex) {
         int fieldCount = header.names().size();
         if (record.size() < fieldCount || !record.stream().skip(fieldCount).allMatch(CsvFile::isBlank)) {
-            throw new UsageException("line " + lineNumber + ": there are " + record.size()
-                    + " fields, but the header has " + fieldCount);
+            errors.addError(
+                    rowIndex,
+                    "line " + lineNumber,
+                    null,
+                    new UsageException("there are " + record.size() + " fields, but the header has " + fieldCount));
+            return Collections.nCopies(fields.size(), null);
         }
         if (repeatedHeaderCheck.isHeader(record)) {
             throw new UsageException(
@@ -205,7 +210,8 @@ final class CsvFile implements InputFile {
             try {
                 row.add(dialect.convertField(text, field.column().type(), timeZone));
             } catch (UsageException | WharfException exception) {
-                throw InputFile.createValueError("line " + lineNumber, field.column(), exception);
+                errors.addError(rowIndex, "line " + lineNumber, field.column(), exception);
+                row.add(null);
             }
         }
         return row;

@@ -5,19 +5,30 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.io.EOFException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A file that is being read as batches of values in PostgreSQL's text format. */
+/** A file that is being read as batches of values in PostgreSQL's text format. A vector of a type other than text has the type of its column. */
 interface InputFile extends RowStream {
     /** Returns the table column of each batch column. */
     List<ResultColumn> getColumns();
 
-    /** Returns the fraction of the file that has been read. */
-    double getProgress();
+    /** Returns what {@link #getLineNumber} counts. */
+    default String getPositionUnit() {
+        return "line";
+    }
 
-    /** Says where in the file the row with the 1-based {@code rowNumber} is. */
-    String describeRow(long rowNumber);
+    /** Returns the 1-based line, or the row of a Parquet file, of {@code rowIndex} in the last batch. */
+    long getLineNumber(int rowIndex);
+
+    /** Returns {@code rowIndex} of the last batch as the file has it, or as JSON if the file is binary. */
+    String formatRow(int rowIndex);
+
+    /** Returns the rows of the last batch that lack the column at {@code columnIndex}, and have NULL in it. */
+    default BitSet getAbsentRows(int columnIndex) {
+        return new BitSet();
+    }
 
     /** An {@link EOFException} of a decompressor has no message. */
     static @Nullable String describeError(Throwable error) {

@@ -27,10 +27,7 @@ final class PageChecksums {
 
     /** A writer stores checksums for all pages or none, so this stops at the first page without one. */
     private static void verifyChunk(FileChannel channel, ColumnMetaData chunk) throws IOException {
-        channel.position(
-                chunk.getDictionary_page_offset() > 0
-                        ? chunk.getDictionary_page_offset()
-                        : chunk.getData_page_offset());
+        channel.position(ParquetDownload.getStartOffset(chunk));
         CountingInputStream input = new CountingInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
         while (chunk.getNum_values() > 0 && input.getCount() < chunk.getTotal_compressed_size()) {
             PageHeader header = Util.readPageHeader(input);

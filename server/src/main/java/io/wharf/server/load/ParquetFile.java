@@ -2,6 +2,7 @@ package io.wharf.server.load;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.format.OutputBuffer;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -9,15 +10,15 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.server.ParquetScans;
 import io.wharf.server.UsageException;
+import io.wharf.server.export.JsonRowEncoder;
 import io.wharf.sql.command.ResultColumn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,20 @@ final class ParquetFile implements InputFile {
     private final RowStream rows;
     private long rowCount;
     private long currentRowNumber;
+    private final RowErrors errors;
+    private RowBatch lastBatch = new RowBatch(List.of(), 0);
 
-    ParquetFile(Path path, TargetTable table, CsvDialect dialect, TimeOptions options, ParquetWorkspace workspace)
+    /** With {@code keepsTypes}, a column that needs no conversion is not read as text. */
+    ParquetFile(
+            Path path,
+            TargetTable table,
+            CsvDialect dialect,
+            TimeOptions options,
+            ParquetWorkspace workspace,
+            boolean keepsTypes,
+            RowErrors errors)
             throws IOException {
+        this.errors = errors;
         if (!Files.isRegularFile(path)) {
             throw new UsageException("Parquet needs random access, so it cannot be read from a pipe");
         }
@@ -52,6 +64,8 @@ final class ParquetFile implements InputFile {
         List<String> sourceTypes = queryTexts("SELECT column_type FROM (DESCRIBE" + source + ")");
         totalRowCount =
                 Long.parseLong(queryTexts("SELECT count(*)::VARCHAR" + source).getFirst());
+        List<String> selectItems = new ArrayList<>();
+        List<SqlType> vectorTypes = new ArrayList<>();
         columnsByIndex.forEach((index, column) -> {
             try {
                 DecimalPointCheck pointCheck = new DecimalPointCheck(column, false, dialect);
@@ -64,16 +78,21 @@ final class ParquetFile implements InputFile {
                         dialect,
                         options,
                         text -> pointCheck.checkField(text, "row", currentRowNumber)));
+                String exactSql = keepsTypes
+                                && !footer.isRangeIndex(index)
+                                && !footer.needsRawBytes(index)
+                                && footer.getLeaves(index).getFirst().fastparquetColumn() == null
+                        ? ExactCasts.findCastSql(
+                                footer.formatColumnSql(index, totalRowCount), sourceTypes.get(index), column.type())
+                        : null;
+                selectItems.add(exactSql == null ? sourceColumns.getLast().getSql() : exactSql);
+                vectorTypes.add(exactSql == null ? SqlType.TEXT : column.type());
             } catch (UsageException exception) {
                 throw createColumnError(column, exception);
             }
         });
         try {
-            rows = connection.query(
-                    "SELECT "
-                            + sourceColumns.stream().map(ParquetColumn::getSql).collect(Collectors.joining(", "))
-                            + source,
-                    Collections.nCopies(columns.size(), SqlType.TEXT));
+            rows = connection.query("SELECT " + String.join(", ", selectItems) + source, vectorTypes);
         } catch (WharfException exception) {
             throw locateError(exception);
         }
@@ -101,14 +120,26 @@ final class ParquetFile implements InputFile {
         return columns;
     }
 
-    @Override
-    public double getProgress() {
+    /** Returns the fraction of the rows that has been read. */
+    double getProgress() {
         return (double) rowCount / (double) Math.max(1, totalRowCount);
     }
 
     @Override
-    public String describeRow(long rowNumber) {
-        return "row " + rowNumber;
+    public String getPositionUnit() {
+        return "row";
+    }
+
+    @Override
+    public long getLineNumber(int rowIndex) {
+        return rowCount - lastBatch.rowCount() + rowIndex + 1;
+    }
+
+    @Override
+    public String formatRow(int rowIndex) {
+        OutputBuffer json = new OutputBuffer(0);
+        new JsonRowEncoder(columns, ZoneOffset.UTC).writeObject(lastBatch, rowIndex, json);
+        return json.toString();
     }
 
     @Override
@@ -124,8 +155,10 @@ final class ParquetFile implements InputFile {
             pointChecks.forEach(DecimalPointCheck::checkEndOfFile);
             return null;
         }
+        lastBatch = new RowBatch(
+                batch.columns().stream().map(ExactCasts::convertDistantDates).toList(), batch.rowCount());
         List<ColumnVector> vectors = IntStream.range(0, columns.size())
-                .mapToObj(index -> convertVector(batch.getColumn(index), index))
+                .mapToObj(index -> convertVector(lastBatch.getColumn(index), index))
                 .toList();
         rowCount += batch.rowCount();
         return new RowBatch(vectors, batch.rowCount());
@@ -138,7 +171,7 @@ final class ParquetFile implements InputFile {
 
     private ColumnVector convertVector(ColumnVector texts, int columnIndex) {
         ParquetColumn sourceColumn = sourceColumns.get(columnIndex);
-        if (!sourceColumn.needsConversion()) {
+        if (!sourceColumn.needsConversion() || !texts.getType().equals(SqlType.TEXT)) {
             return texts;
         }
         VectorBuilder builder = new VectorBuilder(SqlType.TEXT, texts.size());
@@ -148,7 +181,8 @@ final class ParquetFile implements InputFile {
             try {
                 builder.appendValue(text == null ? null : sourceColumn.convertValue(text));
             } catch (UsageException | WharfException exception) {
-                throw InputFile.createValueError(describeRow(currentRowNumber), columns.get(columnIndex), exception);
+                errors.addError(index, "row " + currentRowNumber, columns.get(columnIndex), exception);
+                builder.appendNull();
             }
         }
         return builder.build();

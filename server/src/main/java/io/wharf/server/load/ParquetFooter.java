@@ -8,6 +8,7 @@ import io.wharf.table.parquet.FileRangeReader;
 import io.wharf.table.parquet.PageIndex;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -203,14 +204,18 @@ final class ParquetFooter {
                 }
             }
         }
-        ByteArrayOutputStream footer = new ByteArrayOutputStream();
-        Util.writeFileMetaData(rawMetadata, footer);
-        try (LittleEndianDataOutputStream output = new LittleEndianDataOutputStream(Files.newOutputStream(target))) {
+        try (OutputStream output = Files.newOutputStream(target)) {
             Files.copy(source, output);
-            footer.writeTo(output);
-            output.writeInt(footer.size());
-            output.write("PAR1".getBytes(StandardCharsets.US_ASCII));
+            writeFooter(rawMetadata, output);
         }
+    }
+
+    static void writeFooter(FileMetaData metadata, OutputStream output) throws IOException {
+        ByteArrayOutputStream footer = new ByteArrayOutputStream();
+        Util.writeFileMetaData(metadata, footer);
+        footer.writeTo(output);
+        new LittleEndianDataOutputStream(output).writeInt(footer.size());
+        output.write("PAR1".getBytes(StandardCharsets.US_ASCII));
     }
 
     /** Returns the empty string if {@code field} has no extension type. */

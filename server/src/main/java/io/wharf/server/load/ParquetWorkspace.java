@@ -23,11 +23,25 @@ final class ParquetWorkspace implements Closeable {
     private final Closer resources = Closer.create();
     private final List<SourceFile> files;
     private final Path temporaryDirectory;
+    private final int threadCount;
+    private final long memoryLimitBytes;
     private @Nullable DuckDbConnection connection;
 
     ParquetWorkspace(List<SourceFile> files) throws IOException {
+        this(
+                files,
+                Files.createTempDirectory("wharf-load-"),
+                Runtime.getRuntime().availableProcessors(),
+                MemoryPool.HEAP.getHeapBytes());
+    }
+
+    /** Closing the workspace deletes {@code directory}. */
+    ParquetWorkspace(List<SourceFile> files, Path directory, int threadCount, long memoryLimitBytes)
+            throws IOException {
         this.files = files;
-        temporaryDirectory = Files.createTempDirectory("wharf-load-").toRealPath();
+        this.threadCount = threadCount;
+        this.memoryLimitBytes = memoryLimitBytes;
+        temporaryDirectory = directory.toRealPath();
         resources.register(() -> MoreFiles.deleteRecursively(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
     }
 
@@ -38,7 +52,7 @@ final class ParquetWorkspace implements Closeable {
     /** The first call starts DuckDB, with access only to the directories of the files. */
     DuckDbConnection getConnection() throws IOException {
         if (connection == null) {
-            Set<Path> directories = new HashSet<>(Set.of(temporaryDirectory));
+            Set<Path> directories = new HashSet<>(ParquetScans.listAllowedPaths(temporaryDirectory));
             for (SourceFile file : files) {
                 if (Files.isRegularFile(file.path())) {
                     directories.addAll(ParquetScans.listAllowedPaths(
@@ -46,8 +60,8 @@ final class ParquetWorkspace implements Closeable {
                 }
             }
             DuckDbInstance duckDb = DuckDbInstance.open(new DuckDbSettings(
-                    Runtime.getRuntime().availableProcessors(),
-                    MemoryPool.HEAP.getHeapBytes(),
+                    threadCount,
+                    memoryLimitBytes,
                     temporaryDirectory.resolve("spill"),
                     List.copyOf(directories),
                     false));

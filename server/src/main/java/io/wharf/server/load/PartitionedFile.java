@@ -6,12 +6,14 @@ import io.wharf.data.Values;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,8 @@ final class PartitionedFile implements InputFile {
     private record Partition(
             String directoryName,
             ResultColumn column,
-            @Nullable String text) {}
+            @Nullable String text,
+            boolean isBelowArgument) {}
 
     private final InputFile file;
     private final ZoneId timeZone;
@@ -36,24 +39,33 @@ final class PartitionedFile implements InputFile {
     /** The partitions whose columns the file has too. Both must have the same value. */
     private final List<Partition> storedPartitions = new ArrayList<>();
 
-    private long rowCount;
+    private final RowErrors errors;
 
     /** A directory in the command's argument, or above it, only supplies a column of the table that the file lacks. */
-    PartitionedFile(InputFile file, SourceFile source, TargetTable table, CsvDialect dialect, ZoneId timeZone) {
+    PartitionedFile(
+            InputFile file,
+            List<String> directoryNames,
+            int directoryDepth,
+            TargetTable table,
+            CsvDialect dialect,
+            ZoneId timeZone,
+            RowErrors errors) {
+        this.errors = errors;
         this.file = file;
         this.timeZone = timeZone;
-        List<String> directoryNames = source.getDirectoryNames();
+
         Map<ResultColumn, String> directoriesByColumn = new HashMap<>();
         for (int index = 0; index < directoryNames.size(); index++) {
             String directoryName = directoryNames.get(index);
             String[] parts = directoryName.split("=", 2);
             String name = parts.length < 2 ? directoryName : decodeEscapes(parts[0]);
-            boolean isBelowArgument = index < source.directoryDepth();
+            boolean isBelowArgument = index < directoryDepth;
             if (parts.length < 2
                     || table.isSkipped(name)
                     || (!isBelowArgument
                             && table.findColumn(name)
-                                    .map(file.getColumns()::contains)
+                                    .map(column -> !(file instanceof JsonLinesFile)
+                                            && file.getColumns().contains(column))
                                     .orElse(true))) {
                 continue;
             }
@@ -64,7 +76,8 @@ final class PartitionedFile implements InputFile {
                         .formatted(directoryName, otherDirectory, column.name()));
             }
             try {
-                Partition partition = new Partition(directoryName, column, convertValue(parts[1], column, dialect));
+                Partition partition =
+                        new Partition(directoryName, column, convertValue(parts[1], column, dialect), isBelowArgument);
                 parseValue(partition.text(), column);
                 (file.getColumns().contains(column) ? storedPartitions : addedPartitions).add(partition);
             } catch (UsageException | WharfException exception) {
@@ -81,13 +94,29 @@ final class PartitionedFile implements InputFile {
     }
 
     @Override
-    public double getProgress() {
-        return file.getProgress();
+    public String getPositionUnit() {
+        return file.getPositionUnit();
     }
 
     @Override
-    public String describeRow(long rowNumber) {
-        return file.describeRow(rowNumber);
+    public long getLineNumber(int rowIndex) {
+        return file.getLineNumber(rowIndex);
+    }
+
+    @Override
+    public String formatRow(int rowIndex) {
+        return file.formatRow(rowIndex);
+    }
+
+    @Override
+    public BitSet getAbsentRows(int columnIndex) {
+        return columnIndex >= file.getColumns().size()
+                        || storedPartitions.stream()
+                                .anyMatch(partition -> partition
+                                        .column()
+                                        .equals(file.getColumns().get(columnIndex)))
+                ? new BitSet()
+                : file.getAbsentRows(columnIndex);
     }
 
     @Override
@@ -96,31 +125,40 @@ final class PartitionedFile implements InputFile {
         if (batch == null) {
             return null;
         }
-        for (Partition partition : storedPartitions) {
-            verifyValues(batch.getColumn(file.getColumns().indexOf(partition.column())), partition);
-        }
-        rowCount += batch.rowCount();
         List<ColumnVector> vectors = new ArrayList<>(batch.columns());
+        for (Partition partition : storedPartitions) {
+            int columnIndex = file.getColumns().indexOf(partition.column());
+            vectors.set(
+                    columnIndex,
+                    completeValues(batch.getColumn(columnIndex), file.getAbsentRows(columnIndex), partition));
+        }
         for (Partition partition : addedPartitions) {
             vectors.add(ColumnVector.of(SqlType.TEXT, Collections.nCopies(batch.rowCount(), partition.text())));
         }
         return new RowBatch(vectors, batch.rowCount());
     }
 
-    private void verifyValues(ColumnVector texts, Partition partition) {
+    /** Returns {@code values} as text, with the value of {@code partition} in {@code absentRows}, and verifies the other rows. */
+    private ColumnVector completeValues(ColumnVector values, BitSet absentRows, Partition partition) {
+        VectorBuilder texts = new VectorBuilder(SqlType.TEXT, values.size());
         Object expected = parseValue(partition.text(), partition.column());
-        for (int index = 0; index < texts.size(); index++) {
-            String text = (String) texts.getValue(index);
+        for (int index = 0; index < values.size(); index++) {
+            Object value = values.getValue(index);
+            String text = absentRows.get(index)
+                    ? partition.text()
+                    : value == null ? null : TextFormat.formatValue(value, values.getType(), timeZone);
+            texts.appendValue(text);
             try {
-                if (!Objects.equals(parseValue(text, partition.column()), expected)) {
+                if (partition.isBelowArgument() && !Objects.equals(parseValue(text, partition.column()), expected)) {
                     throw new UsageException(
                             "the value " + text + " contradicts the directory " + partition.directoryName()
                                     + "; to load the files' values, pass the files instead of their directory");
                 }
             } catch (UsageException | WharfException exception) {
-                throw InputFile.createValueError(describeRow(rowCount + index + 1), partition.column(), exception);
+                errors.addError(index, getPositionUnit() + " " + getLineNumber(index), partition.column(), exception);
             }
         }
+        return texts.build();
     }
 
     private @Nullable Object parseValue(@Nullable String text, ResultColumn column) {

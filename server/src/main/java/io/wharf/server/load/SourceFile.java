@@ -63,10 +63,19 @@ public record SourceFile(Path path, int directoryDepth) {
     }
 
     private static void rejectTableLog(Path entry) {
-        if (TABLE_LOG_NAME.matcher(entry.getFileName().toString()).matches()) {
-            throw new UsageException(entry + " belongs to a Delta Lake, Hudi or Iceberg table, whose data files"
+        rejectTableLog(entry.getFileName().toString(), entry.toString());
+    }
+
+    /** Throws if {@code name}, a part of {@code path}, is that of a table's log. */
+    public static void rejectTableLog(String name, String path) {
+        if (TABLE_LOG_NAME.matcher(name).matches()) {
+            throw new UsageException(path + " belongs to a Delta Lake, Hudi or Iceberg table, whose data files"
                     + " include deleted rows; export the table to Parquet files first");
         }
+    }
+
+    public static boolean isIgnoredName(String name, boolean isDirectory) {
+        return IGNORED_NAME.matcher(name).matches() || (name.startsWith("_") && !isDirectory);
     }
 
     private static List<Path> listEntries(Path directory) throws IOException {
@@ -80,7 +89,7 @@ public record SourceFile(Path path, int directoryDepth) {
         for (Path entry : listEntries(directory)) {
             String name = entry.getFileName().toString();
             rejectTableLog(entry);
-            if (IGNORED_NAME.matcher(name).matches() || (name.startsWith("_") && !Files.isDirectory(entry))) {
+            if (isIgnoredName(name, Files.isDirectory(entry))) {
                 continue;
             }
             if (Files.isDirectory(entry)) {

@@ -5,6 +5,7 @@ import io.wharf.server.ResultSets;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -46,6 +47,20 @@ record TargetTable(
                 }
             }
             return new TargetTable(name, columns, requiredColumnNames, skippedFieldNames);
+        }
+    }
+
+    /** Returns the columns that have a default or are identity columns. */
+    Set<String> readDefaultColumnNames(Connection connection) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(
+                "SELECT attname FROM pg_attribute WHERE attrelid = ?::text::regclass AND (atthasdef OR attidentity <> '')")) {
+            statement.setString(1, name);
+            ResultSet rows = statement.executeQuery();
+            Set<String> names = new HashSet<>();
+            while (rows.next()) {
+                names.add(rows.getString(1));
+            }
+            return names;
         }
     }
 

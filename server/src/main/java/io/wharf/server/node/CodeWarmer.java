@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -136,7 +137,8 @@ record CodeWarmer(Configuration configuration, Path directory) {
                 new CircuitBreakingStore(ClusterStore.openOrCreate(store), CommitOptions.DEFAULT.failureTimeout()));
         return new ComputeNode(
                         runtime,
-                        new Configuration(null, configuration.storage(), SETTINGS, null, null, configuration.local()),
+                        new Configuration(
+                                null, configuration.storage(), SETTINGS, null, null, configuration.local(), Map.of()),
                         new NodeAddress(name, name, LOOPBACK_HOST, 0, 0),
                         LOOPBACK_HOST,
                         directory.resolve(name))

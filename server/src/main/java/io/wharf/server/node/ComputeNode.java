@@ -32,8 +32,8 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
-import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.bulk.KeyJoinExecutor;
+import io.wharf.executor.distributed.DistributedWriter;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
@@ -174,7 +174,7 @@ public record ComputeNode(
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
         commits.setPrefetchListener(executor::warmFiles);
-        WriteSplitter writeSplitter = scans.joinGroup(
+        DistributedWriter writeSplitter = scans.joinGroup(
                 commits,
                 executor.withoutColumnCache(general),
                 localExecutor::canAnswerQuery,
@@ -198,6 +198,11 @@ public record ComputeNode(
                 writeSplitter,
                 EngineOptions.createDefault(address.nodeId(), address.groupName(), cacheDirectory)));
 
+        engine.setBucketLoader(writeSplitter.createLoader(
+                runtime.addService(new BucketLocations(
+                        configuration.locations().values(),
+                        Directories.resetDirectory(directory.resolve("transfers")))),
+                executor));
         runtime.addService(engine.getQueryHistory())
                 .startTasks(Duration.ofDays(configuration.compute().queryHistoryDays()));
         SubscriptionService subscriptions =

@@ -14,7 +14,6 @@ import io.wharf.common.memory.MemoryUse;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
-import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.distributed.DistributedExecutor;
 import io.wharf.executor.distributed.DistributedWriter;
 import io.wharf.executor.distributed.ExchangeService;
@@ -84,7 +83,7 @@ final class GroupScans implements AutoCloseable {
      * @param writeExecutor runs the parts of writes, and must not split them again
      * @param isQuickQuery a write whose query passes it stays on this node
      */
-    WriteSplitter joinGroup(
+    DistributedWriter joinGroup(
             CommitService commits,
             QueryExecutor writeExecutor,
             BiPredicate<Plan, ExecutionContext> isQuickQuery,

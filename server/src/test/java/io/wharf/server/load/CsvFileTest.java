@@ -135,11 +135,10 @@ class CsvFileTest {
     private List<List<Object>> readRows(String content, CsvDialect dialect) throws IOException {
         return new CsvFile(
                         new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8)),
-                        0,
-                        false,
                         TABLE,
                         dialect,
-                        ZoneOffset.UTC)
+                        ZoneOffset.UTC,
+                        RowErrors.THROW)
                 .readAllBatches().stream()
                         .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
                         .toList();

@@ -156,7 +156,9 @@ class ParquetFileTest {
                 table,
                 new CsvDialect(StandardCharsets.UTF_8, null, null),
                 new TimeOptions(TIME_ZONE, roundsNanoseconds),
-                workspace)) {
+                workspace,
+                false,
+                RowErrors.THROW)) {
             String text = (String) input.readBatch().getColumn(0).getValue(0);
             return text == null
                     ? null

@@ -27,11 +27,12 @@ public sealed interface StatementSyntax
     /** An option of COPY or EXPLAIN, or a storage parameter. {@code values} is empty if only the name is given. */
     record Option(String name, List<String> values, int offset) {}
 
-    /** COPY FROM STDIN or TO STDOUT. {@code source} is a named table or, for COPY TO, a derived table. */
+    /** COPY FROM STDIN or TO STDOUT. {@code source} is a named table or, for COPY TO, a derived table. {@code url} is null for STDIN and STDOUT. */
     record CopyStatement(
             TableSyntax source,
             List<Identifier> columnNames,
-            boolean fromClient,
+            boolean isInput,
+            @Nullable String url,
             List<Option> options,
             @Nullable ExpressionSyntax where)
             implements StatementSyntax {}

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
@@ -12,10 +13,14 @@ import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.StatementSyntax.Option;
 import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.command.BucketOptions;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.CopyOptions;
 import io.wharf.sql.command.ResultColumn;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds COPY and validates its options. */
 final class CopyBinder {
@@ -43,17 +49,23 @@ final class CopyBinder {
     private static final List<String> CSV_OPTIONS =
             List.of("quote", "escape", "force_quote", "force_not_null", "force_null");
 
+    static final String UTF8_NAMES = "(?i)utf-?8|unicode";
+
     private final BindContext context;
+    private final @Nullable BucketOptionBinder bucketBinder;
     private final StatementSyntax.CopyStatement copy;
     private final Map<String, List<String>> options = new HashMap<>();
 
     CopyBinder(BindContext context, StatementSyntax.CopyStatement copy) {
         this.context = context;
         this.copy = copy;
+        String url = copy.url();
+        bucketBinder = url == null ? null : new BucketOptionBinder(url, copy.isInput(), options);
         for (Option option : copy.options()) {
-            if (option.name().equals("default") || option.name().equals("reject_limit")) {
+            boolean isBucketOption = url != null && BucketOptionBinder.OPTION_NAMES.contains(option.name());
+            if (option.name().equals("default") || (option.name().equals("reject_limit") && !isBucketOption)) {
                 throw WharfException.createUnsupported("COPY option " + option.name());
-            } else if (!OPTION_NAMES.contains(option.name())) {
+            } else if (!OPTION_NAMES.contains(option.name()) && !isBucketOption) {
                 throw context.createError(
                         SqlState.SYNTAX_ERROR, "option \"" + option.name() + "\" not recognized", option.offset());
             } else if (options.put(option.name(), option.values()) != null) {
@@ -63,7 +75,7 @@ final class CopyBinder {
     }
 
     Command bindCopy() {
-        if (copy.source() instanceof TableSyntax.NamedTable table && copy.fromClient()) {
+        if (copy.source() instanceof TableSyntax.NamedTable table && copy.isInput()) {
             return bindCopyFrom(context.getRelations().resolveWrittenTable(table.name()));
         }
         int offset = BindContext.NO_OFFSET;
@@ -80,9 +92,11 @@ final class CopyBinder {
                 : QuerySyntax.of(
                         new QuerySyntax.Select(null, items, List.of(copy.source()), null, null, false, null, Map.of()));
         Command.Query query = Binder.bindQuery(context, syntax);
+        BucketOptions bucket = bucketBinder == null ? null : bucketBinder.bindOptions(null);
         return new Command.CopyTo(
                 query,
-                bindOptions(query.columns().stream().map(ResultColumn::name).toList()));
+                bindOptions(query.columns().stream().map(ResultColumn::name).toList()),
+                bucket);
     }
 
     /** Returns the columns to copy, which exclude generated ones. An empty list stands for all. */
@@ -117,21 +131,40 @@ final class CopyBinder {
                         .map(column -> new ResultColumn(column.name(), column.type()))
                         .toList();
         List<String> names = columns.stream().map(ResultColumn::name).toList();
-        Plan input = new Plan.InputRelation(
-                Command.CopyFrom.INPUT_NAME,
+        BucketOptions bucket = bucketBinder == null ? null : bucketBinder.bindOptions(table);
+        CopyOptions copyOptions = bindOptions(names);
+        WriteTarget target = new WriteTarget(context, table, null).applyRowSecurity();
+        List<Symbol> symbols = new ArrayList<>(
                 context.createSymbols(columns.stream().map(ResultColumn::type).toList()));
+        List<Expression> values = new ArrayList<>(Field.referenceSymbols(symbols));
+        List<Integer> tableIndexes = target.resolveColumns(listColumnNames());
+        List<Integer> defaultIndexes = new ArrayList<>();
+        boolean matchesNames = bucket != null && bucket.format() != BucketOptions.Format.DELIMITED;
+        for (int index = 0; matchesNames && index < columns.size(); index++) {
+            Expression defaultValue = target.bindDefault(tableIndexes.get(index));
+            if (!(defaultValue instanceof Expression.Constant constant && constant.value() == null)) {
+                defaultIndexes.add(index);
+                symbols.addAll(context.createSymbols(List.of(SqlType.BOOLEAN)));
+                values.set(
+                        index,
+                        WriteTarget.selectValue(
+                                List.of(new Expression.When(new Expression.Column(symbols.getLast()), defaultValue)),
+                                values.get(index)));
+            }
+        }
+        Plan input = new Plan.InputRelation(Command.CopyFrom.INPUT_NAME, List.copyOf(symbols));
         return new Command.CopyFrom(
                 columns,
-                bindOptions(names),
-                InsertBinder.createInsert(
-                        context,
-                        new WriteTarget(context, table, null).applyRowSecurity(),
-                        listColumnNames(),
-                        BoundQuery.of(input, names)));
+                copyOptions,
+                InsertBinder.createInsert(context, target, listColumnNames(), new BoundQuery(input, names, values)),
+                bucket,
+                defaultIndexes);
     }
 
     private CopyOptions bindOptions(List<String> columnNames) {
-        String formatName = getText("format", "text");
+        String formatName = bucketBinder == null
+                ? getText("format", "text")
+                : bucketBinder.getFormatName().equals("csv") ? "csv" : "text";
         checkOption(
                 Set.of("text", "csv", "binary").contains(formatName),
                 SqlState.INVALID_PARAMETER_VALUE,
@@ -177,11 +210,9 @@ final class CopyBinder {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     subject + " requires CSV mode");
             checkOption(
-                    !options.containsKey(name)
-                            || !name.startsWith("force")
-                            || name.endsWith("null") == copy.fromClient(),
+                    !options.containsKey(name) || !name.startsWith("force") || name.endsWith("null") == copy.isInput(),
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    subject + " cannot be used with COPY " + (copy.fromClient() ? "FROM" : "TO"));
+                    subject + " cannot be used with COPY " + (copy.isInput() ? "FROM" : "TO"));
         }
         checkOption(
                 format != CopyOptions.Format.BINARY
@@ -191,11 +222,11 @@ final class CopyBinder {
                 SqlState.SYNTAX_ERROR,
                 "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
         checkOption(
-                header != CopyOptions.Header.MATCH || copy.fromClient(),
+                header != CopyOptions.Header.MATCH || copy.isInput(),
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "cannot use \"match\" with HEADER in COPY TO");
         checkOption(
-                getText("encoding", "utf8").matches("(?i)utf-?8|unicode"),
+                bucketBinder != null || getText("encoding", "utf8").matches(UTF8_NAMES),
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "with an encoding other than UTF8 is not supported");
         String verbosity = getText("log_verbosity", "default");
@@ -204,7 +235,7 @@ final class CopyBinder {
                 SqlState.INVALID_PARAMETER_VALUE,
                 "LOG_VERBOSITY \"" + verbosity + "\" not recognized");
         checkOption(
-                getText("on_error", "stop").equalsIgnoreCase("stop"),
+                bucketBinder != null || getText("on_error", "stop").equalsIgnoreCase("stop"),
                 SqlState.FEATURE_NOT_SUPPORTED,
                 "with ON_ERROR other than stop is not supported");
     }
@@ -219,13 +250,17 @@ final class CopyBinder {
         };
     }
 
-    private static void checkOption(boolean valid, SqlState sqlState, String problem) {
+    static void checkOption(boolean valid, SqlState sqlState, String problem) {
         if (!valid) {
             throw new WharfException(sqlState, "COPY " + problem);
         }
     }
 
     private String getText(String name, String defaultValue) {
+        return getText(options, name, defaultValue);
+    }
+
+    static String getText(Map<String, List<String>> options, String name, String defaultValue) {
         List<String> values = options.getOrDefault(name, List.of(defaultValue));
         checkOption(values.size() == 1, SqlState.SYNTAX_ERROR, "option " + name + " requires a parameter");
         return values.getFirst();

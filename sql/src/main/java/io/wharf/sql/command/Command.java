@@ -51,12 +51,22 @@ public sealed interface Command
     /** ALTER COLUMN TYPE. {@code change} empties and alters the table; {@code insert} reads the snapshot from before it. */
     record RewriteTable(ChangeSchema change, Write insert) implements Command {}
 
-    /** COPY FROM STDIN. {@code insert} reads the decoded {@code columns} from the input relation {@link #INPUT_NAME}. */
-    record CopyFrom(List<ResultColumn> columns, CopyOptions options, Write insert) implements Command {
+    /**
+     * COPY FROM STDIN, or from {@code bucket}. {@code insert} reads the input relation {@link #INPUT_NAME}, which has the decoded {@code columns},
+     * and then a Boolean for each of {@code defaultIndexes} that is true where the file lacks that column.
+     */
+    record CopyFrom(
+            List<ResultColumn> columns,
+            CopyOptions options,
+            Write insert,
+            @Nullable BucketOptions bucket,
+            List<Integer> defaultIndexes)
+            implements Command {
         public static final String INPUT_NAME = "copy_input";
     }
 
-    record CopyTo(Query query, CopyOptions options) implements Command {}
+    record CopyTo(
+            Query query, CopyOptions options, @Nullable BucketOptions bucket) implements Command {}
 
     /**
      * A statement with writes in WITH. Its steps are writes and queries that all read one snapshot, and the last yields its result.

@@ -4,6 +4,7 @@ import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.StatementSyntax.Option;
 import io.wharf.sql.ast.TableSyntax;
+import io.wharf.sql.command.BucketOptions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +21,7 @@ final class CopyParser {
     StatementSyntax parseCopy() {
         TableSyntax source;
         List<Identifier> columnNames = List.of();
-        boolean fromClient = false;
+        boolean isInput = false;
         if (tokens.accept("(")) {
             tokens.rejectFeature("COPY of a data-modifying statement", "insert", "update", "delete", "merge");
             source = new TableSyntax.DerivedTable(queries.parseQuery(), false, null);
@@ -28,22 +29,27 @@ final class CopyParser {
         } else {
             source = new TableSyntax.NamedTable(tokens.parseQualifiedName(), null);
             columnNames = tokens.parseOptionalColumnNames();
-            fromClient = tokens.isAt("from");
+            isInput = tokens.isAt("from");
         }
-        tokens.expect(fromClient ? "from" : "to");
-        if (tokens.isAt("program") || tokens.peek().kind() == TokenKind.STRING) {
+        tokens.expect(isInput ? "from" : "to");
+        String url = null;
+        if (tokens.peek().kind() == TokenKind.STRING && tokens.peek().text().startsWith(BucketOptions.URL_SCHEME)) {
+            url = tokens.next().text();
+        } else if (tokens.isAt("program") || tokens.peek().kind() == TokenKind.STRING) {
             throw tokens.createUnsupported("COPY with a file or program on the server")
-                    .withHint("Use COPY FROM STDIN, COPY TO STDOUT or psql's \\copy.");
+                    .withHint("Use COPY FROM STDIN, COPY TO STDOUT, psql's \\copy or an s3:// URL.");
+        } else {
+            tokens.expect(tokens.isAt("stdin") ? "stdin" : "stdout");
         }
-        tokens.expect(tokens.isAt("stdin") ? "stdin" : "stdout");
         tokens.accept("with");
         List<Option> options = tokens.isAt("(") ? parseOptions(tokens) : parseLegacyOptions();
         return new StatementSyntax.CopyStatement(
                 source,
                 columnNames,
-                fromClient,
+                isInput,
+                url,
                 options,
-                fromClient ? queries.getExpressionParser().parseOptionalClause("where") : null);
+                isInput ? queries.getExpressionParser().parseOptionalClause("where") : null);
     }
 
     /** Parses {@code (name [value], ...)}, where a value may be a parenthesized list or {@code *}. */
@@ -51,6 +57,9 @@ final class CopyParser {
         return tokens.parseParenthesizedList(() -> {
             int offset = tokens.getOffset();
             String name = tokens.parseLabel();
+            if (BucketOptions.TABLE_OPTION_NAMES.contains(name) && !tokens.isAt(",") && !tokens.isAt(")")) {
+                return new Option(name, tokens.parseQualifiedName().parts(), offset);
+            }
             List<String> values = tokens.isAt(",") || tokens.isAt(")")
                     ? List.of()
                     : tokens.isAt("(")

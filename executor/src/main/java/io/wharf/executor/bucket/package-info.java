@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.executor.bucket;
+
+import org.jspecify.annotations.NullMarked;

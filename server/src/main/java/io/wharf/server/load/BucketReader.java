@@ -1,0 +1,158 @@
+package io.wharf.server.load;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.bucket.BucketStore.FileRange;
+import io.wharf.executor.bucket.BucketStore.LoadTask;
+import io.wharf.executor.bucket.BucketStore.RowConsumer;
+import io.wharf.server.TransferResources;
+import io.wharf.server.UsageException;
+import io.wharf.sql.command.BucketOptions;
+import io.wharf.store.s3.ExternalBucket;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the files of one task of a COPY from a bucket. One thread uses it. */
+public final class BucketReader implements Closeable {
+    private static final Pattern COMMAND_OPTION = Pattern.compile(
+            "(?<=^| )--(skip-column|date-order|decimal-mark|round-nanoseconds|time-zone|encoding( [\\w-]+(?<=\\d))?)");
+
+    private final LoadTask task;
+    private final ZoneId timeZone;
+    private final TargetTable table;
+    private final CsvDialect dialect;
+    private final MemoryAccount account;
+    private final ParquetWorkspace workspace;
+
+    public BucketReader(LoadTask task, ZoneId timeZone, TransferResources resources) throws IOException {
+        this.task = task;
+        this.timeZone = timeZone;
+        BucketOptions options = task.bucket();
+        table = new TargetTable(
+                task.tableName(), task.columns(), task.requiredColumnNames(), options.skippedColumnNames());
+        dialect = new CsvDialect(
+                Charset.forName(options.encoding()),
+                options.dateOrder() == null ? null : CsvDialect.DateOrder.valueOf(options.dateOrder()),
+                options.decimalMark() == null ? null : CsvDialect.DecimalMark.valueOf(options.decimalMark()));
+        account = resources.getAccount();
+        workspace = new ParquetWorkspace(List.of(), resources.createDirectory(), 1, resources.getDuckDbMemoryBytes());
+    }
+
+    /** Replaces the options of {@code wharf load} in {@code message} with those of COPY. */
+    static String translateOptions(@Nullable String message) {
+        return COMMAND_OPTION
+                .matcher(String.valueOf(message))
+                .replaceAll(option -> option.group(2) != null
+                        ? "ENCODING '" + option.group(2).strip() + "'"
+                        : option.group(1).equals("time-zone")
+                                ? "the session"
+                                : option.group(1).toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    /** {@code key} is that of the file of {@code range} in {@code bucket}. */
+    public void readRange(ExternalBucket bucket, String key, FileRange range, RowConsumer consumer) {
+        String subject = task.tableName() + ", file " + range.file().url();
+        ExternalBucket.Entry object =
+                new ExternalBucket.Entry(key, range.file().etag(), range.file().sizeBytes());
+        RowConverter converter = new RowConverter(task, timeZone);
+        try (InputStream rawInput = bucket.openRange(object, 0, object.sizeBytes());
+                BufferedInputStream content = FileFormat.openContent(rawInput);
+                MeteredInput input = new MeteredInput(content, account)) {
+            FileFormat format = selectFormat(content);
+            Path localFile = workspace.getTemporaryFile().resolveSibling("download.parquet");
+            OptionalLong precedingRowCount =
+                    range.startOffset() == 0 && !isEmpty(content) ? OptionalLong.of(0) : OptionalLong.empty();
+            if (format == FileFormat.PARQUET && range.endOffset() - range.startOffset() == object.sizeBytes()) {
+                ParquetDownload.copyBytes(content, localFile, 0, object.sizeBytes());
+            } else if (format == FileFormat.PARQUET) {
+                precedingRowCount = ParquetDownload.copyRowGroups(
+                        bucket, object, range.startOffset(), range.endOffset(), localFile);
+            }
+            if (precedingRowCount.isEmpty()) {
+                return;
+            }
+            try (InputFile file = switch (format) {
+                case null -> new DelimitedFile(input, subject, task.columns(), task.options(), timeZone, converter);
+                case PARQUET ->
+                    new ParquetFile(
+                            localFile,
+                            table,
+                            dialect,
+                            new TimeOptions(timeZone, task.bucket().roundsNanoseconds()),
+                            workspace,
+                            true,
+                            converter);
+                case JSON_LINES -> new JsonLinesFile(input, table, dialect, timeZone, converter);
+                case CSV -> new CsvFile(input, table, dialect, timeZone, converter);
+            }) {
+                InputFile source = format == null
+                        ? file
+                        : addPartitions(file, key, range.file().url(), converter);
+                for (RowBatch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+                    converter.convertBatch(source, batch, precedingRowCount.getAsLong(), consumer);
+                    input.finishBatch();
+                }
+            }
+        } catch (UsageException | IOException | UncheckedIOException exception) {
+            throw new WharfException(
+                            SqlState.BAD_COPY_FILE_FORMAT,
+                            translateOptions(InputFile.describeError(exception)),
+                            exception)
+                    .withContext("COPY " + subject);
+        } catch (WharfException error) {
+            Cancellation.checkWait();
+            throw error.getContext() == null ? error.withContext("COPY " + subject) : error;
+        }
+    }
+
+    /** Returns null for PostgreSQL's formats. */
+    private @Nullable FileFormat selectFormat(BufferedInputStream content) throws IOException {
+        BucketOptions.Format stated = task.bucket().format();
+        if (stated == BucketOptions.Format.DELIMITED) {
+            return null;
+        }
+        FileFormat detected = FileFormat.detectFormat(content);
+        if (stated != BucketOptions.Format.AUTO
+                && (stated == BucketOptions.Format.PARQUET) != (detected == FileFormat.PARQUET)) {
+            throw new UsageException(
+                    "the file does not have the format " + stated.name().toLowerCase(Locale.ROOT));
+        }
+        return stated == BucketOptions.Format.JSON ? FileFormat.JSON_LINES : detected;
+    }
+
+    private static boolean isEmpty(BufferedInputStream content) throws IOException {
+        content.mark(1);
+        boolean isEmpty = content.read() < 0;
+        content.reset();
+        return isEmpty;
+    }
+
+    private InputFile addPartitions(InputFile file, String key, String url, RowErrors errors) {
+        List<String> names = Splitter.on('/').splitToList(key).reversed();
+        CharMatcher separator = CharMatcher.is('/');
+        int depth = separator.countIn(
+                separator.trimLeadingFrom(url.substring(task.bucket().url().length())));
+        return new PartitionedFile(file, names.subList(1, names.size()), depth, table, dialect, timeZone, errors);
+    }
+
+    @Override
+    public void close() throws IOException {
+        workspace.close();
+    }
+}
