@@ -1,5 +1,7 @@
 package io.wharf.bench.mixed;
 
+import com.google.common.base.Splitter;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -35,7 +37,9 @@ public final class DashboardLoad {
     /** How far the server's clock may differ from the client's. */
     private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
-    private final Run run;
+    private static final int PREPARED_STATEMENT_COUNT = 20;
+
+private final Run run;
     private final DashboardQueries queries;
     private final AnswerChecker checker;
     private final CheckQueue checks;
@@ -53,9 +57,9 @@ public final class DashboardLoad {
             HotKeys hotKeys,
             int connectionCount,
             int reachedRowCount,
-            boolean searchesHistory) {
+            boolean searchesHistory, int statementCount) {
         this.run = run;
-        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount, searchesHistory);
+        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount, searchesHistory, statementCount);
         this.checker = new AnswerChecker(model);
         this.checks = new CheckQueue(model, run.findings());
         this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);
@@ -66,18 +70,20 @@ public final class DashboardLoad {
         return recorder;
     }
 
-    /** Runs each shape once on each connection, as on a long-lived pool, but stops after {@code timeout}. */
+    /** Runs up to {@link #PREPARED_STATEMENT_COUNT} statements once on each connection, as on a long-lived pool, but stops after {@code timeout}. */
     public void prepareStatements(Duration timeout) {
         long deadline = Clock.getNanos() + timeout.toNanos();
-        Semaphore permits = new Semaphore(Runtime.getRuntime().availableProcessors());
+        List<DashboardQueries.Template> templates = queries.getTemplates();
+int count = Math.min(PREPARED_STATEMENT_COUNT, templates.size());
+AtomicInteger nextIndex = new AtomicInteger();
+Semaphore permits = new Semaphore(Runtime.getRuntime().availableProcessors());
         Tasks.runConcurrently(clients, client -> {
             permits.acquireUninterruptibly();
             try {
-                for (DashboardQueries.Template template : queries.getTemplates()) {
-                    if (Clock.getNanos() < deadline) {
-                        sendQuery(client, template, createRandom()).checkResponse();
-                    }
-                }
+                int firstIndex = nextIndex.getAndAdd(count);
+for (int offset = 0; offset < count && Clock.getNanos() < deadline; offset++) {
+sendQuery(client, templates.get((firstIndex + offset) % templates.size()), createRandom()).checkResponse();
+}
             } finally {
                 permits.release();
             }
@@ -128,7 +134,7 @@ public final class DashboardLoad {
         SplittableRandom random = createRandom();
         DashboardQueries.Template template = queries.drawTemplate(random);
         Request request = client -> sendQuery(client, template, random);
-        return request.withShape(template.shape().name());
+        return request.withShape(Splitter.on(GeneratedStatements.VARIANT_SEPARATOR).split(template.shape().name()).iterator().next());
     }
 
     /** Draws the parameters only now, because they depend on the newest acknowledged row. */

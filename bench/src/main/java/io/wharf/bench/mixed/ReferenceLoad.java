@@ -22,14 +22,17 @@ import picocli.CommandLine.Option;
 public final class ReferenceLoad implements AutoCloseable {
     /** The options of the load. */
     public static final class Options {
-        public static final String LIMITS = "--multiple, --connections and --dashboard-rows must be positive";
+        public static final String LIMITS = "--multiple, --query-factor, --connections and --dashboard-rows must be positive";
 
         @Option(
                 names = "--multiple",
                 description = "The multiple of 50,000 rows/s of ingest and 2,000 dashboard queries/s.")
         private double multiple = 1;
 
-        @Option(names = "--connections", description = "The number of dashboard connections.")
+        @Option(names = "--query-factor", description = "Multiplies only the rate of dashboard queries.")
+private double queryFactor = 1;
+
+@Option(names = "--connections", description = "The number of dashboard connections.")
         private int connectionCount = 2000;
 
         @Option(names = "--warmup-seconds", description = "How long the load runs before it is measured.")
@@ -43,8 +46,11 @@ public final class ReferenceLoad implements AutoCloseable {
                 description = "Index the table, and also search its whole history by tracking code and by customer.")
         private boolean searchesHistory;
 
-        public boolean isValid() {
-            return multiple > 0 && dashboardRowCount > 0 && connectionCount > 0 && warmupSeconds >= 0;
+        @Option(names = "--statements", description = "Replace the standard dashboard statements by this many distinct generated ones.")
+private int statementCount;
+
+public boolean isValid() {
+            return multiple > 0 && queryFactor > 0 && dashboardRowCount > 0 && connectionCount > 0 && warmupSeconds >= 0;
         }
 
         double getMultiple() {
@@ -54,6 +60,10 @@ public final class ReferenceLoad implements AutoCloseable {
         void setMultiple(double multiple) {
             this.multiple = multiple;
         }
+
+int getStatementCount() {
+return statementCount;
+}
 
         void enableSearches() {
             searchesHistory = true;
@@ -100,6 +110,9 @@ public final class ReferenceLoad implements AutoCloseable {
         this.hotKeys = new HotKeys(model.getDataset(), mergedHotKeyCount);
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);
+if (options.statementCount > 0) {
+run.report().addValue("dashboard_statements", options.statementCount);
+}
         if (options.searchesHistory) {
             HistorySearches.createIndexes(run, database);
         }
@@ -113,7 +126,7 @@ public final class ReferenceLoad implements AutoCloseable {
                 hotKeys,
                 options.connectionCount,
                 options.dashboardRowCount,
-                options.searchesHistory);
+                options.searchesHistory, options.statementCount);
         dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
     }
 
@@ -128,7 +141,7 @@ public final class ReferenceLoad implements AutoCloseable {
     /** Starts ingest and the open-loop dashboards, and returns after the warm-up. */
     public void startLoads() {
         run.printProgress("Warming up at %,.0f rows/s and %,.0f queries/s"
-                .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * QUERIES_PER_SECOND));
+                .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * options.queryFactor * QUERIES_PER_SECOND));
         startSecond = Clock.getSeconds() + 1;
         Clock.sleep(Duration.ofSeconds(startSecond).minusNanos(Clock.getNanos()));
         run.target()
@@ -139,7 +152,7 @@ public final class ReferenceLoad implements AutoCloseable {
             ingestLoads.add(dimensions.startLoad(ingest.getRecorder()));
         }
         dashboardLoads.add(
-                dashboards.startLoad(Schedule.createPoisson(options.multiple * QUERIES_PER_SECOND, run.seed())));
+                dashboards.startLoad(Schedule.createPoisson(options.multiple * options.queryFactor * QUERIES_PER_SECOND, run.seed())));
         Clock.sleep(Duration.ofSeconds(options.warmupSeconds));
         dashboards.startStalenessRecording();
     }
@@ -175,7 +188,7 @@ public final class ReferenceLoad implements AutoCloseable {
                             "server",
                             nodeId,
                             new NodeCpu(
-                                    cores, microsPerSecond / ROWS_PER_SECOND, microsPerSecond / QUERIES_PER_SECOND));
+                                    cores, microsPerSecond / ROWS_PER_SECOND, microsPerSecond / options.queryFactor / QUERIES_PER_SECOND));
         });
     }
 

@@ -65,6 +65,18 @@ class Contributions implements Selection.Visitor {
                 || model.findBatchCommit(block.firstPosition) == model.findBatchCommit(block.lastPosition);
     }
 
+    /** Returns the end of an {@linkplain #isAtomic atomic} range of positions from {@code start}, or {@code start} if no row from there was sent. */
+    final int findAtomicEnd(int start) {
+        int historyEnd = model.getDataset().getHistoryEnd();
+        if (start >= sentEnd) {
+            return start;
+        }
+        if (start < finishedEnd && isCertain(start, finishedEnd - 1)) {
+            return finishedEnd;
+        }
+        return start < historyEnd ? historyEnd : start + Dataset.BATCH_ROW_COUNT - (start - historyEnd) % Dataset.BATCH_ROW_COUNT;
+    }
+
     final void addContributions(Contributions other) {
         certainSum += other.certainSum;
         mergeSum += other.mergeSum;

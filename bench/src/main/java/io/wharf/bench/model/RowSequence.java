@@ -16,7 +16,11 @@ abstract class RowSequence {
         this.leafSize = leafSize;
     }
 
-    /** Returns the position at {@code index}, or a negative value if that index has no row. */
+    int getLeafSize() {
+return leafSize;
+}
+
+/** Returns the position at {@code index}, or a negative value if that index has no row. */
     abstract int getPosition(int index);
 
     /** Returns the lowest index that follows all rows before {@code position}. */

@@ -1,5 +1,6 @@
 package io.wharf.bench.model;
 
+import java.util.Arrays;
 import io.wharf.bench.shipments.Hashing;
 import io.wharf.bench.shipments.Shipment;
 import java.util.HashSet;
@@ -77,6 +78,34 @@ public record Shape(String name, String sql, List<Column> keys, List<Column> sum
             total += WEIGHTS[index] * answerRow[keys.size() + index];
         }
         return total;
+    }
+
+    /** Like {@link #hashKeys(Shipment)} for {@code rowCount} rows, given a vector for each key. */
+    static long[] hashKeyVectors(List<long[]> keyVectors, int rowCount) {
+        long[] hashes = new long[rowCount];
+        Arrays.fill(hashes, 1);
+        for (long[] codes : keyVectors) {
+            for (int index = 0; index < rowCount; index++) {
+                hashes[index] = Hashing.combineHash(hashes[index], codes[index]);
+            }
+        }
+        for (int index = 0; index < rowCount; index++) {
+            hashes[index] |= 1;
+        }
+        return hashes;
+    }
+
+    /** Like {@link #weighSums(Shipment)} for {@code rowCount} rows, given a vector for each of one or more sums. */
+    static long[] weighSumVectors(List<long[]> sumVectors, int rowCount) {
+        long[] totals = new long[rowCount];
+        for (int sumIndex = 0; sumIndex < sumVectors.size(); sumIndex++) {
+            long[] codes = sumVectors.get(sumIndex);
+            long weight = WEIGHTS[sumIndex];
+            for (int index = 0; index < rowCount; index++) {
+                totals[index] += weight * codes[index];
+            }
+        }
+        return totals;
     }
 
     long getSortValue(Shipment row) {

@@ -75,7 +75,11 @@ public final class Windows {
         }
     }
 
-    public Selection selectPositionRange(Shape shape, int start, int end) {
+    List<RowSequence> getRowsByDelayClass() {
+return rowsByDelayClass;
+}
+
+public Selection selectPositionRange(Shape shape, int start, int end) {
         return rowsByDelayClass.getFirst().selectBlocks(dataset, shape, Math.max(0, start), end);
     }
 
