@@ -1,5 +1,7 @@
 package io.wharf.pgwire;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.wharf.common.memory.MemoryUse;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -32,5 +34,11 @@ public record ProtocolOptions(
                 Duration.ofMinutes(5),
                 tlsContext,
                 MemoryUse.MESSAGES.getLimitBytes());
+    }
+
+    /** Returns {@code connectionCount}, or fewer if that would leave the process less than a tenth of its file descriptors. */
+    public static int limitByFileDescriptors(int connectionCount) {
+        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+        return (int) Math.min(connectionCount, descriptorCount / 10 * 9);
     }
 }
