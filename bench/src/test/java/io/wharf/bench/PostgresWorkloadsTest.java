@@ -32,8 +32,8 @@ class PostgresWorkloadsTest {
                 "mixed --searches --uuid-keys --rows 20000 --merge-rows 5000 --multiple 0.1 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 1 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
                 "mixed --statements 500 --rows 30000 --merge-rows 5000 --multiple 0.05 --query-factor 0.5 --connections 20 --warmup-seconds 1 --before-seconds 1"
- + " --after-seconds 2 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
-"merge --rows 20000 --merge-rows 10000 --duckdb",
+                        + " --after-seconds 2 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
+                "merge --rows 20000 --merge-rows 10000 --duckdb",
                 "copy --rows 20000",
                 "commits --connections 2 --warmup-seconds 0 --seconds 1",
                 "tpch --scale-factor 0.01 --repetitions 1",

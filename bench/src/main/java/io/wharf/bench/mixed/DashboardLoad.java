@@ -1,7 +1,6 @@
 package io.wharf.bench.mixed;
 
 import com.google.common.base.Splitter;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -39,7 +39,7 @@ public final class DashboardLoad {
 
     private static final int PREPARED_STATEMENT_COUNT = 20;
 
-private final Run run;
+    private final Run run;
     private final DashboardQueries queries;
     private final AnswerChecker checker;
     private final CheckQueue checks;
@@ -57,7 +57,8 @@ private final Run run;
             HotKeys hotKeys,
             int connectionCount,
             int reachedRowCount,
-            boolean searchesHistory, int statementCount) {
+            boolean searchesHistory,
+            int statementCount) {
         this.run = run;
         this.queries = new DashboardQueries(model, hotKeys, reachedRowCount, searchesHistory, statementCount);
         this.checker = new AnswerChecker(model);
@@ -74,16 +75,17 @@ private final Run run;
     public void prepareStatements(Duration timeout) {
         long deadline = Clock.getNanos() + timeout.toNanos();
         List<DashboardQueries.Template> templates = queries.getTemplates();
-int count = Math.min(PREPARED_STATEMENT_COUNT, templates.size());
-AtomicInteger nextIndex = new AtomicInteger();
-Semaphore permits = new Semaphore(Runtime.getRuntime().availableProcessors());
+        int count = Math.min(PREPARED_STATEMENT_COUNT, templates.size());
+        AtomicInteger nextIndex = new AtomicInteger();
+        Semaphore permits = new Semaphore(Runtime.getRuntime().availableProcessors());
         Tasks.runConcurrently(clients, client -> {
             permits.acquireUninterruptibly();
             try {
                 int firstIndex = nextIndex.getAndAdd(count);
-for (int offset = 0; offset < count && Clock.getNanos() < deadline; offset++) {
-sendQuery(client, templates.get((firstIndex + offset) % templates.size()), createRandom()).checkResponse();
-}
+                for (int offset = 0; offset < count && Clock.getNanos() < deadline; offset++) {
+                    sendQuery(client, templates.get((firstIndex + offset) % templates.size()), createRandom())
+                            .checkResponse();
+                }
             } finally {
                 permits.release();
             }
@@ -134,7 +136,10 @@ sendQuery(client, templates.get((firstIndex + offset) % templates.size()), creat
         SplittableRandom random = createRandom();
         DashboardQueries.Template template = queries.drawTemplate(random);
         Request request = client -> sendQuery(client, template, random);
-        return request.withShape(Splitter.on(GeneratedStatements.VARIANT_SEPARATOR).split(template.shape().name()).iterator().next());
+        return request.withShape(Splitter.on(GeneratedStatements.VARIANT_SEPARATOR)
+                .split(template.shape().name())
+                .iterator()
+                .next());
     }
 
     /** Draws the parameters only now, because they depend on the newest acknowledged row. */

@@ -69,7 +69,8 @@ final class DashboardQueries {
     private final List<Template> weightedTemplates;
 
     /** Lookups and past windows reach {@code reachedRowCount} rows into the history. If {@code statementCount} is positive, that many generated statements replace the standard ones. */
-    DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount, boolean searchesHistory, int statementCount) {
+    DashboardQueries(
+            TableModel model, HotKeys hotKeys, int reachedRowCount, boolean searchesHistory, int statementCount) {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.rowAges = new Zipf(model.getDataset().getHistoryEnd() - firstPosition);
         this.model = model;
@@ -96,11 +97,11 @@ final class DashboardQueries {
                 ? List.of(new Template(DashboardShapes.WIDE_SHIPMENT, 1, this::lookUpHotKey))
                 : List.of();
         List<Template> standard = statementCount > 0
-                ? new GeneratedStatements(model, windows, lookups.getFirst().createQuery()).generateTemplates(statementCount)
+                ? new GeneratedStatements(model, windows, lookups.getFirst().createQuery())
+                        .generateTemplates(statementCount)
                 : Stream.concat(lookups.stream(), windowTemplates.stream()).toList();
-        this.templates = Stream.of(standard, searches, wideLookups)
-                .flatMap(List::stream)
-                .toList();
+        this.templates =
+                Stream.of(standard, searches, wideLookups).flatMap(List::stream).toList();
         this.weightedTemplates = templates.stream()
                 .flatMap(template -> Collections.nCopies(template.weight(), template).stream())
                 .toList();

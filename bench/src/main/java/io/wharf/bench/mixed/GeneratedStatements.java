@@ -1,10 +1,16 @@
 package io.wharf.bench.mixed;
 
-import io.wharf.bench.model.WindowAggregates;
+import static io.wharf.bench.mixed.StatementTerms.drawTerms;
+import static io.wharf.bench.mixed.StatementTerms.listColumns;
+
 import com.google.common.base.Suppliers;
+import io.wharf.bench.mixed.DashboardQueries.Query;
+import io.wharf.bench.mixed.DashboardQueries.Template;
+import io.wharf.bench.mixed.StatementTerms.Term;
 import io.wharf.bench.model.Column;
 import io.wharf.bench.model.Shape;
 import io.wharf.bench.model.TableModel;
+import io.wharf.bench.model.WindowAggregates;
 import io.wharf.bench.model.Windows;
 import io.wharf.bench.shipments.WallClock;
 import java.util.ArrayList;
@@ -17,11 +23,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static io.wharf.bench.mixed.StatementTerms.drawTerms;
-import static io.wharf.bench.mixed.StatementTerms.listColumns;
-import io.wharf.bench.mixed.StatementTerms.Term;
-import io.wharf.bench.mixed.DashboardQueries.Query;
-import io.wharf.bench.mixed.DashboardQueries.Template;
 
 /** Generates thousands of distinct dashboard statements for the realistic profile, from random projections, filters, groupings, joins and windows. */
 final class GeneratedStatements {
@@ -51,7 +52,9 @@ final class GeneratedStatements {
     /** Returns {@code count} templates with distinct texts and equal weights. It is called once. */
     List<Template> generateTemplates(int count) {
         Map<String, Template> templatesBySql = new LinkedHashMap<>();
-        Iterator<Template> windowAggregates = Stream.generate(this::generateWindowAggregates).flatMap(List::stream).iterator();
+        Iterator<Template> windowAggregates = Stream.generate(this::generateWindowAggregates)
+                .flatMap(List::stream)
+                .iterator();
         while (templatesBySql.size() < count) {
             // A multiplier without a common divisor with 100 visits each percentile once.
             int percentile = templatesBySql.size() * 37 % 100;
@@ -72,7 +75,11 @@ final class GeneratedStatements {
     }
 
     private WindowAggregates createAggregates() {
-        return new WindowAggregates(model, windows, aggregateShapes, getWindowStart(WallClock.getCurrentMicros(), WINDOW_MINUTES.getLast() + 1));
+        return new WindowAggregates(
+                model,
+                windows,
+                aggregateShapes,
+                getWindowStart(WallClock.getCurrentMicros(), WINDOW_MINUTES.getLast() + 1));
     }
 
     /** The bound is exclusive, so the window starts one microsecond after it. */
@@ -83,7 +90,8 @@ final class GeneratedStatements {
     private Template generateLookup() {
         List<Term> outputs = drawTerms(StatementTerms.ALL_COLUMNS, random.nextInt(2, 8), random);
         String sql = "SELECT " + joinSql(outputs) + formatSource(outputs) + " WHERE s.shipment_id = ?";
-        return new Template(Shape.createRows("lookup", sql, listColumns(outputs).toArray(Column[]::new)), 1, createLookup);
+        return new Template(
+                Shape.createRows("lookup", sql, listColumns(outputs).toArray(Column[]::new)), 1, createLookup);
     }
 
     /** Returns one aggregate over two of the windows. */
@@ -94,12 +102,23 @@ final class GeneratedStatements {
         Shape shape = createAggregate("", keys, sums);
         int shapeIndex = aggregateShapes.size();
         aggregateShapes.add(new WindowAggregates.FilteredShape(shape, listColumns(filters)));
-        String name = Stream.concat(keys.stream(), filters.stream()).allMatch(term -> term.join().isEmpty()) ? "window_aggregate" : "window_join";
-        return random.ints(0, WINDOW_MINUTES.size()).distinct().limit(2).map(WINDOW_MINUTES::get)
+        String name = Stream.concat(keys.stream(), filters.stream())
+                        .allMatch(term -> term.join().isEmpty())
+                ? "window_aggregate"
+                : "window_join";
+        return random.ints(0, WINDOW_MINUTES.size())
+                .distinct()
+                .limit(2)
+                .map(WINDOW_MINUTES::get)
                 .mapToObj(minutes -> new Template(
-                        shape.withName(name + VARIANT_SEPARATOR + minutes).withSql(formatAggregate(keys, sums, filters, formatWindow(false, minutes))),
+                        shape.withName(name + VARIANT_SEPARATOR + minutes)
+                                .withSql(formatAggregate(keys, sums, filters, formatWindow(false, minutes))),
                         1,
-                        _ -> new Query(List.of(), now -> aggregates.get().selectRows(shapeIndex, getWindowStart(now, minutes)), true, null)))
+                        _ -> new Query(
+                                List.of(),
+                                now -> aggregates.get().selectRows(shapeIndex, getWindowStart(now, minutes)),
+                                true,
+                                null)))
                 .toList();
     }
 
@@ -110,44 +129,74 @@ final class GeneratedStatements {
         List<Term> sums = StatementTerms.SUMS.subList(0, random.nextInt(2, 4));
         String name = "customer_aggregate" + VARIANT_SEPARATOR + formatAggregate(keys, sums, filters, "");
         int minutes = random.nextInt(1, MAX_CUSTOMER_MINUTES + 1);
-        String order = keys.isEmpty() ? "" : " ORDER BY " + random.nextInt(1, sums.size() + 2) + (random.nextBoolean() ? " DESC" : "");
-        Shape shape = new WindowAggregates.FilteredShape(createAggregate(name, keys, sums), listColumns(filters)).multiplySums();
-        return createCustomerTemplate(shape.withSql(formatAggregate(keys, sums, filters, formatWindow(true, minutes)) + order), minutes);
+        String order = keys.isEmpty()
+                ? ""
+                : " ORDER BY " + random.nextInt(1, sums.size() + 2) + (random.nextBoolean() ? " DESC" : "");
+        Shape shape = new WindowAggregates.FilteredShape(createAggregate(name, keys, sums), listColumns(filters))
+                .multiplySums();
+        return createCustomerTemplate(
+                shape.withSql(formatAggregate(keys, sums, filters, formatWindow(true, minutes)) + order), minutes);
     }
 
     /** A check reads only the sort values of a block, so the projections share one name. */
     private Template generateTopRows(boolean hasCustomer) {
-        Term sortKey = random.nextBoolean() ? StatementTerms.CHARGE : hasCustomer ? StatementTerms.CREATED_AT : StatementTerms.WEIGHT;
-        List<Term> outputs = concatenateTerms(List.of(StatementTerms.SHIPMENT_ID, sortKey), drawTerms(StatementTerms.OWN_COLUMNS, random.nextInt(1, 4), random));
+        Term sortKey = random.nextBoolean()
+                ? StatementTerms.CHARGE
+                : hasCustomer ? StatementTerms.CREATED_AT : StatementTerms.WEIGHT;
+        List<Term> outputs = concatenateTerms(
+                List.of(StatementTerms.SHIPMENT_ID, sortKey),
+                drawTerms(StatementTerms.OWN_COLUMNS, random.nextInt(1, 4), random));
         int minutes = random.nextInt(1, MAX_CUSTOMER_MINUTES + 1);
         int limit = random.nextBoolean() ? 10 : 20;
-        String sql = "SELECT %s, now()%s WHERE %s ORDER BY %s DESC LIMIT %d".formatted(joinSql(outputs), formatSource(outputs), formatWindow(hasCustomer, minutes), sortKey.sql(), limit);
+        String sql = "SELECT %s, now()%s WHERE %s ORDER BY %s DESC LIMIT %d"
+                .formatted(
+                        joinSql(outputs),
+                        formatSource(outputs),
+                        formatWindow(hasCustomer, minutes),
+                        sortKey.sql(),
+                        limit);
         String name = (hasCustomer ? "customer_top_rows" : "window_top_rows") + VARIANT_SEPARATOR + sortKey.sql();
-        Shape shape = Shape.createRows(name, sql, listColumns(outputs).toArray(Column[]::new)).withTopRows(1, limit);
+        Shape shape = Shape.createRows(name, sql, listColumns(outputs).toArray(Column[]::new))
+                .withTopRows(1, limit);
         return hasCustomer
                 ? createCustomerTemplate(shape, minutes)
-                : new Template(shape, 1, _ -> new Query(List.of(), now -> windows.selectAllRows(shape, getWindowStart(now, minutes)), true, null));
+                : new Template(
+                        shape,
+                        1,
+                        _ -> new Query(
+                                List.of(),
+                                now -> windows.selectAllRows(shape, getWindowStart(now, minutes)),
+                                true,
+                                null));
     }
 
     private Template createCustomerTemplate(Shape shape, int minutes) {
         return new Template(shape, 1, parameters -> {
             int customerId = DashboardQueries.drawCustomer(parameters);
-            return new Query(List.of(customerId), now -> windows.selectCustomerRows(shape, customerId, getWindowStart(now, minutes), Windows.NO_END), true, null);
+            return new Query(
+                    List.of(customerId),
+                    now -> windows.selectCustomerRows(shape, customerId, getWindowStart(now, minutes), Windows.NO_END),
+                    true,
+                    null);
         });
     }
 
     private static Shape createAggregate(String name, List<Term> keys, List<Term> sums) {
-        return Shape.createAggregate(name, "", listColumns(keys), listColumns(sums).toArray(Column[]::new));
+        return Shape.createAggregate(
+                name, "", listColumns(keys), listColumns(sums).toArray(Column[]::new));
     }
 
     private static String formatAggregate(List<Term> keys, List<Term> sums, List<Term> filters, String window) {
-        return "SELECT " + joinSql(concatenateTerms(keys, sums)) + ", now()" + formatSource(concatenateTerms(keys, filters))
-                + " WHERE " + window + filters.stream().map(filter -> " AND " + filter.sql()).collect(Collectors.joining())
+        return "SELECT " + joinSql(concatenateTerms(keys, sums)) + ", now()"
+                + formatSource(concatenateTerms(keys, filters))
+                + " WHERE " + window
+                + filters.stream().map(filter -> " AND " + filter.sql()).collect(Collectors.joining())
                 + (keys.isEmpty() ? "" : " GROUP BY " + joinSql(keys));
     }
 
     private static String formatWindow(boolean hasCustomer, int minutes) {
-        return (hasCustomer ? "s.customer_id = ? AND " : "") + "s.created_at > now() - interval '" + minutes + " minutes'";
+        return (hasCustomer ? "s.customer_id = ? AND " : "") + "s.created_at > now() - interval '" + minutes
+                + " minutes'";
     }
 
     private static String formatSource(List<Term> terms) {

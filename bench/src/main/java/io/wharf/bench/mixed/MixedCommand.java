@@ -121,9 +121,13 @@ public final class MixedCommand extends WorkloadCommand {
         requireOption(
                 !(uuidKeys && datasetOptions.hasRandomKeys()), "--uuid-keys and --random-keys exclude each other");
         requireOption(
- loadOptions.getStatementCount() == 0 || (profile == Profile.REALISTIC && loadOptions.getStatementCount() > 0 && loadOptions.getStatementCount() <= GeneratedStatements.MAX_STATEMENT_COUNT),
- "--statements must be from 0 to %,d, and requires --profile realistic".formatted(GeneratedStatements.MAX_STATEMENT_COUNT));
-requireOption(setupOptions.isValid(), SetupOptions.LIMITS);
+                loadOptions.getStatementCount() == 0
+                        || (profile == Profile.REALISTIC
+                                && loadOptions.getStatementCount() > 0
+                                && loadOptions.getStatementCount() <= GeneratedStatements.MAX_STATEMENT_COUNT),
+                "--statements must be from 0 to %,d, and requires --profile realistic"
+                        .formatted(GeneratedStatements.MAX_STATEMENT_COUNT));
+        requireOption(setupOptions.isValid(), SetupOptions.LIMITS);
         requireOption(
                 IntStream.of(
                                 mergedHotKeyCount,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+
 /** The parts from which {@link GeneratedStatements} are assembled. */
 final class StatementTerms {
     /** An SQL expression over {@code shipments s}, the join that it needs, and its value in the model. A condition has the value 1 or 0. */
@@ -39,29 +40,48 @@ final class StatementTerms {
 
     private static final Term STATUS = new Term("s.status", Column.STATUS);
     private static final Term SERVICE_LEVEL = new Term("s.service_level", Column.SERVICE_LEVEL);
-    private static final Term CHANNEL = new Term("s.attributes->>'channel'", row -> row.getChannel().hashCode());
+    private static final Term CHANNEL =
+            new Term("s.attributes->>'channel'", row -> row.getChannel().hashCode());
     private static final Term CARRIER_ID = new Term("s.carrier_id", Shipment::getCarrierId);
     private static final Term CARRIER = new Term("c.name", CARRIERS, Column.CARRIER_NAME);
-    private static final Term MODE = new Term("c.mode", CARRIERS, row -> Dimensions.getMode(row.getCarrierId()).hashCode());
-    private static final Term ORIGIN_REGION = new Term("o.region", ORIGINS, row -> Dimensions.getRegion(row.getOriginId()).hashCode());
-    private static final Term DESTINATION_REGION = new Term("d.region", DESTINATIONS, row -> Dimensions.getRegion(row.getDestinationId()).hashCode());
-    private static final Term SEGMENT = new Term("u.segment", CUSTOMERS, row -> Dimensions.getSegment(row.getCustomerId()).hashCode());
-    private static final Term MINUTE = new Term("date_trunc('minute', s.created_at)", row -> Math.floorDiv(row.getCreatedMicros(), MINUTE_MICROS) * MINUTE_MICROS);
+    private static final Term MODE = new Term(
+            "c.mode", CARRIERS, row -> Dimensions.getMode(row.getCarrierId()).hashCode());
+    private static final Term ORIGIN_REGION = new Term(
+            "o.region", ORIGINS, row -> Dimensions.getRegion(row.getOriginId()).hashCode());
+    private static final Term DESTINATION_REGION = new Term(
+            "d.region",
+            DESTINATIONS,
+            row -> Dimensions.getRegion(row.getDestinationId()).hashCode());
+    private static final Term SEGMENT = new Term(
+            "u.segment",
+            CUSTOMERS,
+            row -> Dimensions.getSegment(row.getCustomerId()).hashCode());
+    private static final Term MINUTE = new Term(
+            "date_trunc('minute', s.created_at)",
+            row -> Math.floorDiv(row.getCreatedMicros(), MINUTE_MICROS) * MINUTE_MICROS);
 
     /** The columns of {@code shipments}, apart from its key and those by which statements sort. */
     static final List<Term> OWN_COLUMNS = List.of(
-            STATUS, SERVICE_LEVEL, CHANNEL, CARRIER_ID,
+            STATUS,
+            SERVICE_LEVEL,
+            CHANNEL,
+            CARRIER_ID,
             new Term("s.customer_id", Column.CUSTOMER_ID),
             new Term("s.origin_id", Shipment::getOriginId),
             new Term("s.destination_id", Shipment::getDestinationId),
             new Term("s.tracking_code", Column.TRACKING_CODE),
             new Term("s.declared_value", Column.DECLARED_VALUE));
 
-    static final List<Term> ALL_COLUMNS = Stream.concat(OWN_COLUMNS.stream(), Stream.of(CREATED_AT, CHARGE, WEIGHT, CARRIER, ORIGIN_REGION, DESTINATION_REGION, SEGMENT)).toList();
+    static final List<Term> ALL_COLUMNS = Stream.concat(
+                    OWN_COLUMNS.stream(),
+                    Stream.of(CREATED_AT, CHARGE, WEIGHT, CARRIER, ORIGIN_REGION, DESTINATION_REGION, SEGMENT))
+            .toList();
 
     static final List<Term> CUSTOMER_KEYS = List.of(STATUS, SERVICE_LEVEL, CHANNEL, CARRIER, MODE, MINUTE);
 
-    static final List<Term> KEYS = Stream.concat(CUSTOMER_KEYS.stream(), Stream.of(ORIGIN_REGION, DESTINATION_REGION, SEGMENT)).toList();
+    static final List<Term> KEYS = Stream.concat(
+                    CUSTOMER_KEYS.stream(), Stream.of(ORIGIN_REGION, DESTINATION_REGION, SEGMENT))
+            .toList();
 
     /** Each is positive for every row. */
     static final List<Term> SUMS = List.of(
@@ -71,27 +91,38 @@ final class StatementTerms {
             new Term("sum(s.declared_value)", Column.DECLARED_VALUE));
 
     static final List<Term> CUSTOMER_FILTERS = List.of(
-            STATUS.createCondition("<> 'delivered'", code -> code != "delivered".hashCode()), SERVICE_LEVEL.createEquality("express"));
+            STATUS.createCondition("<> 'delivered'", code -> code != "delivered".hashCode()),
+            SERVICE_LEVEL.createEquality("express"));
 
-    static final List<Term> FILTERS = Stream.concat(CUSTOMER_FILTERS.stream(), Stream.of(
-            STATUS.createEquality("in_transit"),
-            STATUS.createCondition("IN ('customs', 'exception')", code -> code == "customs".hashCode() || code == "exception".hashCode()),
-            SERVICE_LEVEL.createEquality("economy"),
-            CHANNEL.createEquality("edi"),
-            CARRIER_ID.createCondition("= 7", id -> id == 7),
-            CARRIER_ID.createCondition("IN (1, 2, 3)", id -> id <= 3),
-            MODE.createEquality("air"),
-            ORIGIN_REGION.createEquality("Europe"),
-            DESTINATION_REGION.createEquality("East Asia"),
-            SEGMENT.createEquality("retail"),
-            WEIGHT.createCondition("> 2000", grams -> grams > 2000),
-            CHARGE.createCondition("< 100", cents -> cents < 10_000))).toList();
+    static final List<Term> FILTERS = Stream.concat(
+                    CUSTOMER_FILTERS.stream(),
+                    Stream.of(
+                            STATUS.createEquality("in_transit"),
+                            STATUS.createCondition(
+                                    "IN ('customs', 'exception')",
+                                    code -> code == "customs".hashCode() || code == "exception".hashCode()),
+                            SERVICE_LEVEL.createEquality("economy"),
+                            CHANNEL.createEquality("edi"),
+                            CARRIER_ID.createCondition("= 7", id -> id == 7),
+                            CARRIER_ID.createCondition("IN (1, 2, 3)", id -> id <= 3),
+                            MODE.createEquality("air"),
+                            ORIGIN_REGION.createEquality("Europe"),
+                            DESTINATION_REGION.createEquality("East Asia"),
+                            SEGMENT.createEquality("retail"),
+                            WEIGHT.createCondition("> 2000", grams -> grams > 2000),
+                            CHARGE.createCondition("< 100", cents -> cents < 10_000)))
+            .toList();
 
     private StatementTerms() {}
 
     /** Returns {@code count} of {@code terms}, in their order. */
     static List<Term> drawTerms(List<Term> terms, int count, SplittableRandom random) {
-        return random.ints(0, terms.size()).distinct().limit(count).sorted().mapToObj(terms::get).toList();
+        return random.ints(0, terms.size())
+                .distinct()
+                .limit(count)
+                .sorted()
+                .mapToObj(terms::get)
+                .toList();
     }
 
     static List<Column> listColumns(List<Term> terms) {

@@ -74,7 +74,9 @@ class Contributions implements Selection.Visitor {
         if (start < finishedEnd && isCertain(start, finishedEnd - 1)) {
             return finishedEnd;
         }
-        return start < historyEnd ? historyEnd : start + Dataset.BATCH_ROW_COUNT - (start - historyEnd) % Dataset.BATCH_ROW_COUNT;
+        return start < historyEnd
+                ? historyEnd
+                : start + Dataset.BATCH_ROW_COUNT - (start - historyEnd) % Dataset.BATCH_ROW_COUNT;
     }
 
     final void addContributions(Contributions other) {

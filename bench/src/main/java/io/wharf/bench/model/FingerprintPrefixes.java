@@ -1,6 +1,9 @@
 package io.wharf.bench.model;
 
 import com.google.common.base.Preconditions;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Shipment;
 import java.util.ArrayList;
@@ -8,9 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 
 /**
  * The cumulative fingerprints of one {@link RowSequence} for many shapes. One pass over the rows computes them for all
@@ -19,11 +19,11 @@ import com.google.common.cache.LoadingCache;
 final class FingerprintPrefixes {
     private static final int MAX_CACHED_PAGE_COUNT = 400;
 
-/** A prefix is stored at the start of each stride. */
+    /** A prefix is stored at the start of each stride. */
     private static final int PAGES_PER_STRIDE = 8;
 
     private final TableModel model;
-private final Dataset dataset;
+    private final Dataset dataset;
     private final RowSequence sequence;
     private final List<WindowAggregates.FilteredShape> shapes;
     private final int pageSize;
@@ -34,15 +34,18 @@ private final Dataset dataset;
     /** For each stride from {@link #firstStride}, the fingerprint and the difference of the MERGE of each shape, over the rows before it. */
     private final List<long[]> prefixes = new ArrayList<>();
 
-    /** Covers the rows from {@code startPosition}, and computes the prefixes of the existing ones at once. */ FingerprintPrefixes(TableModel model, RowSequence sequence, List<WindowAggregates.FilteredShape> shapes, int startPosition) {
-this.model = model;
-this.dataset = model.getDataset();
+    /** Covers the rows from {@code startPosition}, and computes the prefixes of the existing ones at once. */
+    FingerprintPrefixes(
+            TableModel model, RowSequence sequence, List<WindowAggregates.FilteredShape> shapes, int startPosition) {
+        this.model = model;
+        this.dataset = model.getDataset();
         this.sequence = sequence;
         this.shapes = shapes;
         this.pageSize = sequence.getLeafSize();
         this.strideSize = PAGES_PER_STRIDE * pageSize;
         this.firstStride = sequence.findIndex(startPosition) / strideSize;
-        this.pages = CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PAGE_COUNT).build(CacheLoader.from(this::createPage));
+        this.pages =
+                CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PAGE_COUNT).build(CacheLoader.from(this::createPage));
         prefixes.add(new long[2 * shapes.size()]);
         IntStream.range(firstStride, sequence.findIndex(model.getReservedEnd()) / strideSize)
                 .parallel()
@@ -96,7 +99,8 @@ this.dataset = model.getDataset();
                 Block block = sumRange(shapeIndex, startIndex, endIndex);
                 block.firstPosition = start;
                 block.lastPosition = end - 1;
-                Preconditions.checkState(visitor.visitBlock(block), "the positions from %s up to %s are not atomic", start, end);
+                Preconditions.checkState(
+                        visitor.visitBlock(block), "the positions from %s up to %s are not atomic", start, end);
             }
             start = end;
         }
@@ -120,12 +124,15 @@ this.dataset = model.getDataset();
     }
 
     private void addPages(int shapeIndex, int startIndex, int endIndex, Block block) {
-        for (int pageStart = startIndex / pageSize * pageSize; startIndex < endIndex && pageStart < endIndex; pageStart += pageSize) {
+        for (int pageStart = startIndex / pageSize * pageSize;
+                startIndex < endIndex && pageStart < endIndex;
+                pageStart += pageSize) {
             // A row has no time until its batch is reserved, so the last page of a sparse sequence is not cached.
             int start = Math.max(startIndex, pageStart);
             int end = Math.min(endIndex, pageStart + pageSize);
             if (sequence.getPosition(pageStart + pageSize - 1) < model.getReservedEnd()) {
-                pages.getUnchecked(pageStart / pageSize).addRows(shapes.get(shapeIndex), start - pageStart, end - pageStart, block);
+                pages.getUnchecked(pageStart / pageSize)
+                        .addRows(shapes.get(shapeIndex), start - pageStart, end - pageStart, block);
             } else {
                 Shape shape = shapes.get(shapeIndex).multiplySums();
                 Shipment row = new Shipment(dataset);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+
 /** Consecutive rows of a {@link RowSequence}, as the vectors from which many shapes compute their fingerprints. Thread-safe. */
 final class RowPage {
     /** The vectors of some rows at one stage. Each is computed on first use, and shared by the shapes with the same columns. */
@@ -25,7 +26,8 @@ final class RowPage {
             existenceMask = new long[positions.length];
             for (int index = 0; index < rows.length; index++) {
                 rows[index] = new Shipment(dataset);
-                existenceMask[index] = rows[index].moveToRow(Math.max(0, positions[index]), stage) && positions[index] >= 0 ? -1 : 0;
+                existenceMask[index] =
+                        rows[index].moveToRow(Math.max(0, positions[index]), stage) && positions[index] >= 0 ? -1 : 0;
             }
         }
 
@@ -44,7 +46,8 @@ final class RowPage {
         }
 
         private long[] getColumn(Column column) {
-            return columns.computeIfAbsent(column, _ -> Arrays.stream(rows).mapToLong(column::getCode).toArray());
+            return columns.computeIfAbsent(
+                    column, _ -> Arrays.stream(rows).mapToLong(column::getCode).toArray());
         }
 
         private long[] hashKeys(List<Column> keys) {
@@ -76,12 +79,14 @@ final class RowPage {
     private final Vectors afterMerge;
 
     RowPage(Dataset dataset, RowSequence sequence, int startIndex, int endIndex) {
-        int[] positions = IntStream.range(startIndex, endIndex).map(sequence::getPosition).toArray();
+        int[] positions =
+                IntStream.range(startIndex, endIndex).map(sequence::getPosition).toArray();
         rows = new Vectors(dataset, positions, Dataset.Stage.BEFORE_MERGE);
         mergedIndexes = IntStream.range(0, positions.length)
                 .filter(index -> positions[index] >= 0 && dataset.findMerge(positions[index]) == Dataset.Merge.MAIN)
                 .toArray();
-        int[] mergedPositions = Arrays.stream(mergedIndexes).map(index -> positions[index]).toArray();
+        int[] mergedPositions =
+                Arrays.stream(mergedIndexes).map(index -> positions[index]).toArray();
         beforeMerge = new Vectors(dataset, mergedPositions, Dataset.Stage.BEFORE_MERGE);
         afterMerge = new Vectors(dataset, mergedPositions, Dataset.Stage.AFTER_MERGE);
     }
@@ -91,7 +96,8 @@ final class RowPage {
         int mergedStart = countMergedRows(start);
         int mergedEnd = countMergedRows(end);
         block.fingerprint += rows.sumFingerprints(shape, start, end);
-        block.mergeDifference += afterMerge.sumFingerprints(shape, mergedStart, mergedEnd) - beforeMerge.sumFingerprints(shape, mergedStart, mergedEnd);
+        block.mergeDifference += afterMerge.sumFingerprints(shape, mergedStart, mergedEnd)
+                - beforeMerge.sumFingerprints(shape, mergedStart, mergedEnd);
     }
 
     private int countMergedRows(int end) {

@@ -17,10 +17,10 @@ abstract class RowSequence {
     }
 
     int getLeafSize() {
-return leafSize;
-}
+        return leafSize;
+    }
 
-/** Returns the position at {@code index}, or a negative value if that index has no row. */
+    /** Returns the position at {@code index}, or a negative value if that index has no row. */
     abstract int getPosition(int index);
 
     /** Returns the lowest index that follows all rows before {@code position}. */

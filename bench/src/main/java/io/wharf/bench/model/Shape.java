@@ -1,8 +1,8 @@
 package io.wharf.bench.model;
 
-import java.util.Arrays;
 import io.wharf.bench.shipments.Hashing;
 import io.wharf.bench.shipments.Shipment;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -4,6 +4,7 @@ import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.WallClock;
 import java.util.ArrayList;
 import java.util.List;
+
 /** Selects the rows of thousands of aggregates over the recent windows of all customers, in the realistic profile. Thread-safe. */
 public final class WindowAggregates {
     /** An aggregate without a limit, over the rows for which each of {@code filters} is 1 instead of 0. */
@@ -43,7 +44,9 @@ public final class WindowAggregates {
         int end = model.getReservedEnd();
         return visitor -> {
             for (int delayClass = 0; delayClass < WallClock.DELAY_CLASS_COUNT; delayClass++) {
-                int start = model.getDataset().getWallClock().findPosition(startMicros + WallClock.getDelayMicros(delayClass));
+                int start = model.getDataset()
+                        .getWallClock()
+                        .findPosition(startMicros + WallClock.getDelayMicros(delayClass));
                 prefixesByDelayClass.get(delayClass).visitRows(shapeIndex, start, end, (Contributions) visitor);
             }
         };

@@ -76,10 +76,10 @@ public final class Windows {
     }
 
     List<RowSequence> getRowsByDelayClass() {
-return rowsByDelayClass;
-}
+        return rowsByDelayClass;
+    }
 
-public Selection selectPositionRange(Shape shape, int start, int end) {
+    public Selection selectPositionRange(Shape shape, int start, int end) {
         return rowsByDelayClass.getFirst().selectBlocks(dataset, shape, Math.max(0, start), end);
     }
 

@@ -7,6 +7,7 @@ package io.wharf.common.memory;
 public enum MemoryUse {
     COLUMN_CACHE(Kind.REVOCABLE, 20, "zone maps, and the decoded columns and indexes of small files"),
     SUMMARY_CACHE(Kind.REVOCABLE, 4, "summaries"),
+    ROLLUP_CACHE(Kind.REVOCABLE, 10, "rollups"),
     PLAN_CACHE(Kind.REVOCABLE, 6, "cached statements and plans"),
     OBJECT_METADATA(Kind.REVOCABLE, 3, "the block checksums and footers of files"),
     INDEX_FILTERS(Kind.REVOCABLE, 25, "the Bloom filters of unique indexes"),

@@ -1,6 +1,7 @@
 package io.wharf.table.state;
 
 import com.google.common.base.Equivalence;
+import io.wharf.data.TableDefinition;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that turn one snapshot of a table into another. Either may be the older one, and either may have uncommitted
@@ -42,9 +44,13 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
 
     /** Returns whether {@code snapshot} has a table with the lineage of {@code table}. */
     public static boolean containsLineage(DatabaseSnapshot snapshot, TableSnapshot table) {
-        TableState other =
-                ((DatabaseState) snapshot).findTableState(table.getDefinition().id());
-        return other != null && getLineage(other).equals(getLineage(table));
+        return findTable(snapshot, table.getDefinition()) != null;
+    }
+
+    /** Returns the table of {@code snapshot} that has the lineage of the tables with {@code definition}, or null. */
+    public static @Nullable TableSnapshot findTable(DatabaseSnapshot snapshot, TableDefinition definition) {
+        TableState table = ((DatabaseState) snapshot).findTableState(definition.id());
+        return table != null && Equivalence.identity().equivalent(table.getDefinition(), definition) ? table : null;
     }
 
     /** Returns how many rows the table's commits have inserted or updated. */

@@ -91,6 +91,14 @@ public final class JoinStep implements Step {
         return right;
     }
 
+    public boolean keepsUnmatched() {
+        return keepsUnmatched;
+    }
+
+    public Expression getResidual() {
+        return residual;
+    }
+
     public List<Expression> getLeftKeys() {
         return leftKeys;
     }

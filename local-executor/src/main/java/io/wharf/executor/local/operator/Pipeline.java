@@ -100,7 +100,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
     }
 
     /** Returns the definition of {@code expression} if it is a column that a step computes. */
-    Expression inlineProjections(Expression expression) {
+    public Expression inlineProjections(Expression expression) {
         Expression inlined = expression;
         for (Step step : steps.reversed()) {
             if (step instanceof Step.Project project && inlined instanceof Expression.Column(Symbol symbol)) {

@@ -5,6 +5,8 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.ComparisonOperator;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates comparison operators on vectors. */
 final class Comparisons {
@@ -12,6 +14,10 @@ final class Comparisons {
 
     static ColumnVector compareVectors(ComparisonOperator operator, ColumnVector left, ColumnVector right) {
         if (!Vectors.haveSameLayout(left.getType(), right.getType())) {
+            ColumnVector converted = tryConvertSingleton(right, left);
+            if (converted != null) {
+                return compareVectors(operator, left, converted);
+            }
             return compareVectors(
                     operator,
                     Vectors.convertExactly(left, SqlType.NUMERIC),
@@ -39,6 +45,19 @@ final class Comparisons {
             result.setValue(index, (acceptedSigns >> (Integer.signum(order) + 1) & 1) != 0);
         }
         return result.build();
+    }
+
+    /** Returns the one numeric of {@code vector} in the layout of {@code other}, whose values then need no boxing, or null if that is not exact. */
+    private static @Nullable ColumnVector tryConvertSingleton(ColumnVector vector, ColumnVector other) {
+        if (vector.size() != 1
+                || !(other instanceof LongVector)
+                || !(Vectors.convertExactly(vector, SqlType.NUMERIC).getValue(0) instanceof BigDecimal value)) {
+            return null;
+        }
+        BigDecimal slot = value.scaleByPowerOfTen(Math.max(0, other.getType().scale()));
+        return slot.compareTo(BigDecimal.valueOf(slot.longValue())) == 0
+                ? new LongVector(other.getType(), 1, null, new long[] {slot.longValue()})
+                : null;
     }
 
     private static ColumnVector compareLongs(int acceptedSigns, LongVector left, LongVector right) {

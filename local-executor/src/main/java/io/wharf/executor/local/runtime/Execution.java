@@ -30,6 +30,7 @@ public final class Execution {
         long chargedRowCount;
         long rowsSinceYield;
         boolean isFixed;
+        boolean yields = true;
         final Set<String> searchedIndexNames = new TreeSet<>();
     }
 
@@ -150,6 +151,11 @@ public final class Execution {
         budget.remainingRowCount += budget.isFixed ? 0 : rowCount;
     }
 
+    /** Keeps the thread on its carrier, for short work on which other queries wait. */
+    public void disableYielding() {
+        budget.yields = false;
+    }
+
     public boolean hasBudget(long rowCount) {
         return rowCount <= budget.remainingRowCount;
     }
@@ -170,7 +176,9 @@ public final class Execution {
         if (budget.rowsSinceYield > ROWS_BETWEEN_YIELDS) {
             budget.rowsSinceYield = 0;
             context.cancellation().throwIfCancelled();
-            yieldThread();
+            if (budget.yields) {
+                yieldThread();
+            }
         }
     }
 

@@ -15,7 +15,6 @@ import io.wharf.table.state.TableDifference;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +51,13 @@ final class JoinCache {
         return outputs.getSizeBytes() + (current == null ? 0 : current.matches.sizeBytes);
     }
 
-    /** Returns the rows of the steps of {@code shape}, with {@link CachedJoins#OUTPUT_ID} in place of the joined columns. */
-    Rows applySteps(SummaryShape shape, Rows tableRows, Execution execution) {
-        // An execution knows only the subqueries of its own statement's steps.
-        CachedJoins joins = Objects.requireNonNull(shape.joins());
+    /** Returns the rows of the steps of {@code joins}, with {@link CachedJoins#OUTPUT_ID} in place of the joined columns. An
+     * execution knows only the subqueries of its own statement, so {@code joins} is that statement's copy of the plan. */
+    Rows applySteps(CachedJoins joins, List<Dimension> dimensions, Rows tableRows, Execution execution) {
         Rows rows = Step.applySteps(joins.localSteps(), tableRows, execution);
-        Matches matches = execution.memoize(this, Matches.class, () -> getMatches(shape.dimensions(), execution));
+        Matches matches = execution.memoize(this, Matches.class, () -> getMatches(dimensions, execution));
         if (matches.sizeBytes > maxSizeBytes) {
-            matches = getMatches(shape.dimensions(), execution);
+            matches = getMatches(dimensions, execution);
         }
         RowBatch inputs = rows.getColumns(plan.inputs());
         int[] inputIds = matches.findInputs(inputs);
@@ -145,6 +143,11 @@ final class JoinCache {
             }
 
             @Override
+            public long @Nullable [] findValueIds(Symbol symbol) {
+                return groups.findValueIds(plan.outputs().contains(symbol) ? CachedJoins.OUTPUT_ID : symbol);
+            }
+
+            @Override
             public @Nullable ColumnVector findSortValues(Symbol symbol) {
                 return plan.outputs().contains(symbol) ? findColumn(symbol) : groups.findSortValues(symbol);
             }
@@ -168,6 +171,9 @@ final class JoinCache {
 
         private final IntArrayList outputIds = new IntArrayList();
         private volatile long sizeBytes;
+
+        /** Whether each input has exactly one output id. */
+        private boolean hasSingleMatches = true;
 
         Matches(GroupTable inputs) {
             this.inputs = inputs;
@@ -194,6 +200,7 @@ final class JoinCache {
                             outputIds.add(rowOutputIds[rowsByKey.getIndexes()[entry]]);
                         }
                         offsets.add(outputIds.size());
+                        hasSingleMatches &= outputIds.size() == offsets.size() - 1;
                     }
                 }
                 sizeBytes = inputs.getKeys().getSizeBytes()
@@ -210,8 +217,16 @@ final class JoinCache {
             long stamp = lock.readLock();
             int[] starts = offsets.elements();
             int[] ids = outputIds.elements();
+            boolean hasSingleMatches = this.hasSingleMatches;
             lock.unlockRead(stamp);
-
+            if (hasSingleMatches) {
+                execution.chargeRows(inputIds.length);
+                long[] singleIds = new long[inputIds.length];
+                for (int index = 0; index < singleIds.length; index++) {
+                    singleIds[index] = ids[inputIds[index]];
+                }
+                return rows.addLongColumn(CachedJoins.OUTPUT_ID, singleIds);
+            }
             long pairCount = 0;
             boolean isOneToOne = true;
             for (int inputId : inputIds) {

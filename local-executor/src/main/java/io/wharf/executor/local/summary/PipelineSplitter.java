@@ -41,6 +41,10 @@ final class PipelineSplitter {
         return defersEquality;
     }
 
+    void addLocalSymbol(Symbol symbol) {
+        localSymbols.add(symbol);
+    }
+
     boolean isLocalSymbol(Symbol symbol) {
         return localSymbols.contains(symbol);
     }

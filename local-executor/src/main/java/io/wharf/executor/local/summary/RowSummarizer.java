@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -123,6 +124,11 @@ final class RowSummarizer {
     private List<ZoneScan> listZones(TableAccess access, @Nullable KeyFilter keys) {
         Execution binding = forkExecution(request.getSnapshot());
         binding.extendBudget(Integer.MAX_VALUE);
+        return listZones(access, keys, binding);
+    }
+
+    /** Returns the zones of a scan, each of which is small enough for one task. */
+    static List<ZoneScan> listZones(TableAccess access, @Nullable KeyFilter keys, Execution binding) {
         List<ZoneScan> zones = new ArrayList<>();
         access.bindScan(binding, keys == null ? null : new IndexProbe.Keys(keys))
                 .listZones()
@@ -155,8 +161,18 @@ final class RowSummarizer {
             List<TableDifference.SegmentPositions> segments,
             BucketBuilder.Targets targets,
             DatabaseSnapshot joinedSnapshot) {
+        List<Task> tasks = new ArrayList<>();
+        for (List<TableCache.SegmentRows> batch :
+                partitionPositions(ChangedRows.admitCandidates(access, segments, execution))) {
+            tasks.add((worker, consumer) -> access.readPositions(batch, worker, consumer));
+        }
+        return runTasks(tasks, targets, joinedSnapshot);
+    }
+
+    /** Divides {@code segments} into the rows of each task. */
+    static List<List<TableCache.SegmentRows>> partitionPositions(List<TableCache.SegmentRows> segments) {
         List<TableCache.SegmentRows> slices = new ArrayList<>();
-        for (TableCache.SegmentRows rows : ChangedRows.admitCandidates(access, segments, execution)) {
+        for (TableCache.SegmentRows rows : segments) {
             IntArrayList positions = rows.positions();
             for (int start = 0; start < positions.size(); start += TASK_COST) {
                 slices.add(
@@ -170,15 +186,10 @@ final class RowSummarizer {
                                                 Math.min(TASK_COST, positions.size() - start))));
             }
         }
-        List<Task> tasks = new ArrayList<>();
-        for (List<TableCache.SegmentRows> batch :
-                partitionByCost(slices, slice -> slice.positions().size())) {
-            tasks.add((worker, consumer) -> access.readPositions(batch, worker, consumer));
-        }
-        return runTasks(tasks, targets, joinedSnapshot);
+        return partitionByCost(slices, slice -> slice.positions().size());
     }
 
-    private static <T> List<List<T>> partitionByCost(List<T> items, ToIntFunction<T> getCost) {
+    static <T> List<List<T>> partitionByCost(List<T> items, ToIntFunction<T> getCost) {
         List<List<T>> batches = new ArrayList<>();
         long cost = 0;
         for (int start = 0, index = 0; index < items.size(); index++) {
@@ -209,7 +220,12 @@ final class RowSummarizer {
                                 builder.addRows(
                                         joins == null
                                                 ? request.shape().pipeline().applySteps(chunk, worker)
-                                                : joins.applySteps(request.shape(), chunk, worker));
+                                                : joins.applySteps(
+                                                        Objects.requireNonNull(
+                                                                request.shape().joins()),
+                                                        request.shape().dimensions(),
+                                                        chunk,
+                                                        worker));
                                 return builder.getSizeBytes();
                             }));
                     request.cache().checkSize(sizeBytes, totalBytes.addAndGet(sizeBytes - previousBytes));

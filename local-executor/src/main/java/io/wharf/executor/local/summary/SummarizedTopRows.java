@@ -1,10 +1,16 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Sets;
+import io.wharf.executor.local.operator.JoinStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.operator.TopRowSource;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.executor.vector.Vectors;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
@@ -14,9 +20,11 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first rows of a pipeline: from a summary, or else by {@code search}.
@@ -30,9 +38,15 @@ record SummarizedTopRows(
         List<Step> deferredSteps,
         TopRowSource.Search search)
         implements TopRowSource {
+    /** Queries with a lower limit share the summary for this one. */
+    private static final int MIN_STORED_LIMIT = 25;
 
     static TopRowSource compileSource(
             Pipeline pipeline, List<SortKey> keys, Plan plan, TopRowSource.Search search, SummaryPlanner planner) {
+        TopRowSource shared = compileByPrimaryKey(pipeline, keys, search, planner);
+        if (shared != null) {
+            return shared;
+        }
         List<Symbol> keySymbols = keys.stream().map(SortKey::symbol).toList();
         Set<Symbol> needed = new HashSet<>(keySymbols);
         List<Step> retained = new ArrayList<>();
@@ -62,6 +76,78 @@ record SummarizedTopRows(
         return shape == null ? search : new SummarizedTopRows(planner.cache(), shape, layout, deferred, search);
     }
 
+    /**
+     * Returns a source whose summary has only the sort keys and the primary key, so that statements with any select list share it. The
+     * other columns are read by key. Returns null unless the pipeline is a filtered scan that is sorted by its own columns.
+     */
+    private static @Nullable TopRowSource compileByPrimaryKey(
+            Pipeline pipeline, List<SortKey> keys, TopRowSource.Search search, SummaryPlanner planner) {
+        Plan.TableScan scan = pipeline.access().getScan();
+        List<Step> filters = pipeline.steps().stream()
+                .takeWhile(Step.Filter.class::isInstance)
+                .toList();
+        List<Step> projections =
+                pipeline.steps().subList(filters.size(), pipeline.steps().size());
+        List<Symbol> primaryKey =
+                scan.table().primaryKey().stream().map(scan.columns()::get).toList();
+        if (primaryKey.isEmpty()
+                || !primaryKey.stream().allMatch(symbol -> Vectors.hasExactEquality(symbol.type()))
+                || !projections.stream().allMatch(Step.Project.class::isInstance)) {
+            return null;
+        }
+        List<SortKey> columnKeys = new ArrayList<>();
+        for (SortKey key : keys) {
+            if (!(pipeline.inlineProjections(new Expression.Column(key.symbol()))
+                            instanceof Expression.Column(Symbol column))
+                    || !scan.columns().contains(column)) {
+                return null;
+            }
+            columnKeys.add(new SortKey(column, key.descending(), key.nullsFirst()));
+        }
+        if (columnKeys.stream().map(SortKey::symbol).distinct().count() < keys.size()) {
+            return null;
+        }
+        List<Symbol> symbols = Stream.concat(columnKeys.stream().map(SortKey::symbol), primaryKey.stream())
+                .distinct()
+                .toList();
+        TopRowsSummary.Layout layout = new TopRowsSummary.Layout(
+                columnKeys, symbols, symbols.stream().map(Symbol::type).toList());
+        Set<Symbol> summarizedSymbols = new HashSet<>(symbols);
+        pipeline.access()
+                .getConditions()
+                .forEach(condition -> summarizedSymbols.addAll(Expressions.getReferencedSymbols(condition)));
+        filters.forEach(filter -> filter.addReferencedSymbols(summarizedSymbols));
+        SummaryShape shape = SummaryShape.findShape(
+                new Pipeline(
+                        TableAccess.createAccess(
+                                scan, pipeline.access().getConditions(), summarizedSymbols, planner.columns()),
+                        filters),
+                layout,
+                planner);
+        if (shape == null) {
+            return null;
+        }
+        List<Expression> keyColumns =
+                primaryKey.stream().<Expression>map(Expression.Column::new).toList();
+        TableAccess lookup = TableAccess.createAccess(
+                scan, List.of(), Sets.union(planner.liveSymbols(), Set.copyOf(primaryKey)), planner.columns());
+        Step join = new JoinStep(
+                new Pipeline(lookup, List.of()),
+                scan,
+                false,
+                keyColumns,
+                keyColumns,
+                Expressions.TRUE,
+                Optional::empty,
+                null);
+        return new SummarizedTopRows(
+                planner.cache(),
+                shape,
+                layout,
+                Stream.concat(Stream.of(join), projections.stream()).toList(),
+                search);
+    }
+
     /** Returns the columns from which {@code steps} compute the live outputs of {@code plan}. */
     private static Set<Symbol> findInputs(List<Step> steps, Plan plan, SummaryPlanner planner) {
         Set<Symbol> symbols = new LinkedHashSet<>(plan.outputs());
@@ -83,13 +169,18 @@ record SummarizedTopRows(
 
     @Override
     public Rows findRows(int limit, Execution execution) {
+        int storedLimit = Math.max(limit, MIN_STORED_LIMIT);
         SummaryRequest request = SummaryRequest.bindRequest(
-                cache, shape, () -> new TopRowsSummary(layout, limit), limit, execution, _ -> {});
+                cache, shape, () -> new TopRowsSummary(layout, storedLimit), storedLimit, execution, _ -> {});
         if (request == null) {
             return search.findRows(limit, execution);
         }
         return request.answerQuery(
-                rows -> Step.applySteps(deferredSteps, rows, execution),
+                rows -> {
+                    int rowCount = Math.min(limit, rows.getRowCount());
+                    return Step.applySteps(
+                            deferredSteps, rows.selectRows(Vectors.createIndexes(rowCount), rowCount), execution);
+                },
                 findResult -> search.findRows(limit, execution, findResult));
     }
 }

@@ -15,6 +15,7 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.TableDifference;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -22,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -48,9 +50,9 @@ public final class SummaryCache implements AutoCloseable {
     public record Statistics(long answerCount, long rowCount) {}
 
     /** {@code updateCost} is the fixed cost, in rows, of answering one query from a summary */
-    public record Settings(long capacityBytes, int updateCost) {
+    public record Settings(long capacityBytes, long rollupCapacityBytes, int updateCost) {
         public static Settings createDefault() {
-            return new Settings(MemoryUse.SUMMARY_CACHE.getLimitBytes(), 8192);
+            return new Settings(MemoryUse.SUMMARY_CACHE.getLimitBytes(), MemoryUse.ROLLUP_CACHE.getLimitBytes(), 8192);
         }
     }
 
@@ -63,17 +65,19 @@ public final class SummaryCache implements AutoCloseable {
             .executor(Runnable::run)
             .build();
     private final Cache<Object, SummaryEntry> entries;
+    private final RollupCache rollups;
     private final SummaryWorkers workers = new SummaryWorkers();
     private final ExecutorService queueThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("summary-queue-", 0).daemon().factory());
-    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("summary-sweeper").daemon().factory());
+    private final ScheduledExecutorService sweeper = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("summary-sweeper-", 0).daemon().factory());
     private final LongAdder answerCount = new LongAdder();
     private final LongAdder rowCount = new LongAdder();
 
     public SummaryCache(Settings settings) {
         this.capacityBytes = settings.capacityBytes();
         this.updateCost = settings.updateCost();
+        this.rollups = new RollupCache(settings.rollupCapacityBytes());
         this.entries = Caffeine.newBuilder()
                 .maximumWeight(capacityBytes)
                 .<Object, SummaryEntry>weigher((_, entry) -> entry.getWeightBytes())
@@ -84,8 +88,13 @@ public final class SummaryCache implements AutoCloseable {
 
     /** Starts the sweeps. {@code latestSnapshots} returns the newest snapshot of each database that the node follows. */
     public void followDatabases(Supplier<List<DatabaseSnapshot>> latestSnapshots) {
+        scheduleSweep(minNanos -> sweepSummaries(latestSnapshots.get(), minNanos));
+        scheduleSweep(minNanos -> rollups.sweepRollups(latestSnapshots.get(), minNanos));
+    }
+
+    private void scheduleSweep(LongConsumer sweep) {
         var _ = sweeper.scheduleWithFixedDelay(
-                FatalErrors.guardTask(() -> sweepSummaries(latestSnapshots.get(), System.nanoTime() - SWEEP_NANOS)),
+                FatalErrors.guardTask(() -> sweep.accept(System.nanoTime() - SWEEP_NANOS)),
                 SWEEP_NANOS,
                 SWEEP_NANOS,
                 TimeUnit.NANOSECONDS);
@@ -93,6 +102,7 @@ public final class SummaryCache implements AutoCloseable {
 
     /** Derives the versions for {@code preview}, so that after its bulk write commits, queries find a close version. */
     public void prepareCommit(DatabaseSnapshot preview) {
+        rollups.prepareCommit(preview);
         var _ = workers.consumeTasks(List.copyOf(entries.asMap().values()), queue -> {
             for (SummaryEntry entry = queue.poll(); entry != null; entry = queue.poll()) {
                 updateInBackground(entry, List.of(preview), SummaryUpdate.Mode.UNLOCKED, update -> {
@@ -118,6 +128,7 @@ public final class SummaryCache implements AutoCloseable {
 
     /** Advances or removes the versions that were created before {@code minNanos}, which releases their snapshots. */
     void sweepSummaries(List<DatabaseSnapshot> latestSnapshots, long minNanos) {
+
         long minUseSeconds = getClockSeconds() - EXPIRY_SECONDS;
         entries.asMap().values().removeIf(entry -> entry.getLastUseSeconds() < minUseSeconds);
         for (SummaryEntry entry : entries.asMap().values()) {
@@ -203,6 +214,14 @@ public final class SummaryCache implements AutoCloseable {
     /** Returns the cost of the smallest scan that a summary replaces. */
     int getMinDirectCost() {
         return SummaryEntry.MIN_COST_RATIO * updateCost;
+    }
+
+    RollupCache getRollups() {
+        return rollups;
+    }
+
+    Executor getQueueThreads() {
+        return queueThreads;
     }
 
     SummaryWorkers getWorkers() {

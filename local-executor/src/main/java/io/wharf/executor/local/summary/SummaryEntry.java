@@ -2,11 +2,8 @@ package io.wharf.executor.local.summary;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,21 +28,6 @@ final class SummaryEntry {
     private static final int SAMPLE_INTERVAL = 256;
 
     private static final int MAX_SAMPLED_COST = 131_072;
-
-    /** Lets one query do work that concurrent ones would repeat. */
-    static final class WorkLock {
-        private final AtomicReference<@Nullable CompletableFuture<Void>> release = new AtomicReference<>();
-
-        /** Takes the lock and returns null, or returns a future for its release. */
-        @Nullable
-        CompletableFuture<Void> tryAcquire() {
-            return release.compareAndExchange(null, new CompletableFuture<>());
-        }
-
-        void releaseLock() {
-            Objects.requireNonNull(release.getAndSet(null)).complete(null);
-        }
-    }
 
     final UpdateQueue currentUpdates;
     final UpdateQueue distantUpdates;
@@ -102,6 +84,11 @@ final class SummaryEntry {
     /** Returns the cost of the most expensive query that ran without the summary. */
     long getDirectCost() {
         return directCost.get();
+    }
+
+    /** Returns the moving average of the costs of the queries that ran without the summary. */
+    long getMeanDirectCost() {
+        return (long) meanDirectCost;
     }
 
     /** Returns the largest known cost of computing the buckets. */

@@ -41,6 +41,7 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
                         cache,
                         shape.cacheJoins(layout),
                         layout,
+                        RollupPlanner.compilePlans(shape, layout, this),
                         PartialAggregation.splitPipeline(pipeline, layout, this),
                         scan);
     }

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import com.google.common.base.Throwables;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;
@@ -12,11 +11,8 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.TableDifference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -124,7 +120,8 @@ record SummaryRequest(
             } catch (SummaryUpdate.ModeChangeException change) {
                 mode = change.getMode();
             } catch (SummaryUpdate.LockedException locked) {
-                awaitCompletion(locked.getRelease().copy());
+                WorkLock.awaitCompletion(
+                        locked.getRelease().copy(), execution.getContext().cancellation());
                 mode = SummaryUpdate.Mode.LOCKING;
             }
         }
@@ -140,21 +137,8 @@ record SummaryRequest(
                         return Optional.ofNullable(detached.tryAnswer(update, entry));
                     }
                 });
-        awaitCompletion(answer);
+        WorkLock.awaitCompletion(answer, execution.getContext().cancellation());
         return answer.join().orElse(null);
-    }
-
-    private void awaitCompletion(CompletableFuture<?> future) {
-        Cancellation cancellation = execution.getContext().cancellation();
-        try (Cancellation.Registration _ = cancellation.addListener(() -> future.cancel(false))) {
-            future.join();
-        } catch (CancellationException e) {
-            cancellation.throwIfCancelled();
-            throw e;
-        } catch (CompletionException e) {
-            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-            throw e;
-        }
     }
 
     private SummaryUpdate.@Nullable Answer tryAnswer(SummaryUpdate update, SummaryEntry entry) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.math.LongMath;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.executor.ExecutionContext;
@@ -136,6 +137,13 @@ record SummaryShape(
 
     long estimateDifferenceCost(long changedRowCount) {
         return changedRowCount / (pipeline.access().hasRangeCondition() ? RANGE_TEST_DISCOUNT : 1);
+    }
+
+    /** Returns the most rows that a scan with {@code cost} reads. Without an index, its rows may have been discounted as range tests. */
+    long estimateRowCount(long cost) {
+        return pipeline.access().hasEqualityCondition() || window == null
+                ? cost
+                : Math.min(SummaryEntry.UNLIMITED_COST, LongMath.saturatedMultiply(cost, RANGE_TEST_DISCOUNT));
     }
 
     long getTableId() {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.math.LongMath;
 import io.wharf.data.vector.LongVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -9,6 +10,12 @@ record ValueRange(long start, long end) {
 
     double getLength() {
         return (double) end - start;
+    }
+
+    /** Returns how far the bounds of {@code other} are from these. */
+    double measureDistance(ValueRange other) {
+        return Math.abs((double) LongMath.saturatedSubtract(start, other.start))
+                + Math.abs((double) LongMath.saturatedSubtract(end, other.end));
     }
 
     boolean containsRange(ValueRange other) {

@@ -33,9 +33,7 @@ final class WindowClusters {
         int closestIndex = 0;
         double minDistance = Double.POSITIVE_INFINITY;
         for (int index = 0; index < windows.size(); index++) {
-            ValueRange other = windows.get(index);
-            double distance =
-                    Math.abs((double) window.start() - other.start()) + Math.abs((double) window.end() - other.end());
+            double distance = window.measureDistance(windows.get(index));
             if (distance < minDistance) {
                 closestIndex = index;
                 minDistance = distance;

@@ -98,14 +98,19 @@ record WindowColumn(Symbol symbol, TableAccess bounds) {
             return access;
         }
         List<Expression> conditions = new ArrayList<>(access.getConditions());
-        conditions.add(createBound(ComparisonOperator.GREATER_OR_EQUAL, range.start()));
-        if (range.end() != Long.MAX_VALUE) {
-            conditions.add(createBound(ComparisonOperator.LESS, range.end()));
-        }
+        conditions.addAll(createBounds(symbol, range));
         return access.withConditions(conditions);
     }
 
-    private Expression createBound(ComparisonOperator operator, long value) {
+    /** Returns the conditions that the column {@code symbol} is in {@code range}. */
+    static List<Expression> createBounds(Symbol symbol, ValueRange range) {
+        Expression lower = createBound(symbol, ComparisonOperator.GREATER_OR_EQUAL, range.start());
+        return range.end() == Long.MAX_VALUE
+                ? List.of(lower)
+                : List.of(lower, createBound(symbol, ComparisonOperator.LESS, range.end()));
+    }
+
+    private static Expression createBound(Symbol symbol, ComparisonOperator operator, long value) {
         SqlType type = Vectors.isInteger(symbol.type()) ? SqlType.BIGINT : symbol.type();
         return new Expression.Comparison(operator, new Expression.Column(symbol), new Expression.Constant(type, value));
     }

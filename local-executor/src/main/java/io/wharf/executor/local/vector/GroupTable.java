@@ -1,5 +1,6 @@
 package io.wharf.executor.local.vector;
 
+import com.google.common.math.LongMath;
 import io.wharf.common.AllocationBudget;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
@@ -11,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct key tuples from 0, in order of first appearance. NULLs are equal. With no key there is one group. */
@@ -20,6 +22,15 @@ public final class GroupTable {
 
     private static final int INITIAL_CAPACITY = 8;
 
+    /** The keys of a {@link DirectIndex} span at most this many values for each group. */
+    private static final int MAX_DIRECT_SLOTS_PER_GROUP = 4;
+
+    /** For the first {@code groupCount} groups of one LONG key, the group id plus one of each value from {@code minimum}. */
+    @SuppressWarnings("ArrayRecordComponent") // Indexes are never compared.
+    private record DirectIndex(long minimum, int[] slots, int groupCount) {
+        static final DirectIndex EMPTY = new DirectIndex(0, IntArrays.EMPTY_ARRAY, 0);
+    }
+
     private final VectorBuilder[] builders;
     private final ColumnVector[] keys;
     /** The group id plus one, or 0 for a free slot. */
@@ -27,6 +38,10 @@ public final class GroupTable {
 
     private int[] groupHashes = new int[INITIAL_CAPACITY];
     private int groupCount;
+
+    // Concurrent searches may lose updates of these two fields.
+    private DirectIndex directIndex = DirectIndex.EMPTY;
+    private long searchedRowCount;
 
     public GroupTable(List<SqlType> keyTypes) {
         builders = new VectorBuilder[keyTypes.size()];
@@ -108,13 +123,42 @@ public final class GroupTable {
         return groupIds;
     }
 
+    /** Returns the index, which is rebuilt once the searches since it became incomplete have cost several times as much. */
+    private DirectIndex getDirectIndex(int rowCount) {
+        DirectIndex index = directIndex;
+        if (index.groupCount == groupCount) {
+            return index;
+        }
+        searchedRowCount += rowCount;
+        if (searchedRowCount - rowCount > MAX_DIRECT_SLOTS_PER_GROUP * (long) groupCount) {
+            long[] values = ((LongVector) keys[0]).getValues();
+            LongSummaryStatistics bounds = Arrays.stream(values, 0, groupCount).summaryStatistics();
+            long span = LongMath.saturatedSubtract(bounds.getMax(), bounds.getMin());
+            int[] directSlots = new int[span < MAX_DIRECT_SLOTS_PER_GROUP * (long) groupCount ? (int) span + 1 : 0];
+            for (int groupId = 0; directSlots.length > 0 && groupId < groupCount; groupId++) {
+                directSlots[(int) (values[groupId] - bounds.getMin())] = groupId + 1;
+            }
+            index = new DirectIndex(bounds.getMin(), directSlots, groupCount);
+            directIndex = index;
+            searchedRowCount = 0;
+        }
+        return index;
+    }
+
     private void probeLongs(long[] values, @Nullable IntArrayList newRows, int[] groupIds) {
         long[] storedKeys = ((LongVector) keys[0]).getValues();
         int storedCount = keys[0].size();
         int[] newRowIndexes = IntArrays.EMPTY_ARRAY;
+        DirectIndex direct = newRows == null ? getDirectIndex(groupIds.length) : DirectIndex.EMPTY;
+        int[] directSlots = direct.slots;
         int[] table = slots;
         for (int rowIndex = 0; rowIndex < groupIds.length; rowIndex++) {
             long value = values[rowIndex];
+            long offset = value - direct.minimum;
+            if (Long.compareUnsigned(offset, directSlots.length) < 0 && directSlots[(int) offset] != 0) {
+                groupIds[rowIndex] = directSlots[(int) offset] - 1;
+                continue;
+            }
             int hash = Vectors.hashLong(value);
             int slot = hash & (table.length - 1);
             int groupId = table[slot] - 1;

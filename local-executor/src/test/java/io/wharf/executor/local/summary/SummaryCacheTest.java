@@ -226,6 +226,17 @@ class SummaryCacheTest {
     }
 
     @Test
+    void sharesTheFirstRowsAmongSelectListsAndLimits() {
+        String template =
+                formatQuery("SELECT %s FROM facts WHERE flag AND {time} ORDER BY weight DESC, id LIMIT %d", 1000);
+        fixture.repeatQuery(template.formatted("id, note", 10));
+        long answerCount = fixture.getStatistics().answerCount();
+        assertThat(fixture.checkQuery(template.formatted("status, price * 2, attributes", 20)))
+                .isZero();
+        assertThat(fixture.getStatistics().answerCount()).isEqualTo(answerCount + 1);
+    }
+
+    @Test
     void separatesWindowsThatHaveManyDistinctValues() {
         String template = "SELECT count(DISTINCT note) FROM facts WHERE {time}";
         for (int shift = 0; shift < 15; shift++) {

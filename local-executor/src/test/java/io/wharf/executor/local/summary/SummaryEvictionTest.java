@@ -16,7 +16,7 @@ class SummaryEvictionTest {
     void joinsCorrectlyWhenTheJoinKeysExceedTheirSizeLimit(@TempDir Path directory) {
         String query =
                 "SELECT c.tier, count(*), sum(price) FROM facts f JOIN customers c ON c.id = customer AND c.tier < f.id GROUP BY 1";
-        try (SummaryFixture fixture = new SummaryFixture(directory, 1, new SummaryCache.Settings(4 << 20, 512))) {
+        try (SummaryFixture fixture = new SummaryFixture(directory, 1, new SummaryCache.Settings(4 << 20, 0, 512))) {
             fixture.repeatQuery(query);
             fixture.getDatabase().updateFacts(100, 200);
             assertThat(fixture.checkQuery(query)).isBetween(100L, 200L);
@@ -26,7 +26,7 @@ class SummaryEvictionTest {
     @Test
     void evictsSummariesAtTheCapacity(@TempDir Path directory) {
         try (SummaryFixture fixture =
-                new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 512))) {
+                new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 0, 512))) {
             String template = "SELECT (id + %d) / 50, count(*), sum(quantity) FROM facts GROUP BY 1";
             fixture.repeatQuery(template.formatted(0));
             assertThat(SHAPE_COUNT * fixture.getSummarySizeBytes()).isGreaterThan(CAPACITY_BYTES);
@@ -46,7 +46,7 @@ class SummaryEvictionTest {
     @Test
     void scansIfOneSummaryExceedsItsSizeLimit(@TempDir Path directory) {
         try (SummaryFixture fixture =
-                new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 512))) {
+                new SummaryFixture(directory, 1, new SummaryCache.Settings(CAPACITY_BYTES, 0, 512))) {
             fixture.repeatQuery("SELECT id / 4, count(*), sum(quantity) FROM facts GROUP BY 1");
             assertThat(fixture.getStatistics().rowCount()).isPositive();
             assertThat(fixture.getStatistics().answerCount()).isZero();

@@ -24,12 +24,15 @@ import java.util.List;
 
 /** A {@link MutatingDatabase} with both executors. Every query is planned anew, as a statement with literals is. */
 final class SummaryFixture implements AutoCloseable {
+    static final SummaryCache.Settings ROLLUP_SETTINGS = new SummaryCache.Settings(256 << 20, 1 << 30, 512);
+
     private final MutatingDatabase database;
     private final GeneralExecutor general;
     private final LocalExecutor local;
 
+    /** Creates a fixture without rollups. */
     SummaryFixture(Path directory, long seed) {
-        this(directory, seed, new SummaryCache.Settings(256 << 20, 512));
+        this(directory, seed, new SummaryCache.Settings(256 << 20, 0, 512));
     }
 
     SummaryFixture(Path directory, long seed, SummaryCache.Settings settings) {
@@ -62,11 +65,16 @@ final class SummaryFixture implements AutoCloseable {
         return local.getSummaries().getStatistics();
     }
 
+    RollupCache getRollups() {
+        return local.getSummaries().getRollups();
+    }
+
     long getSummarySizeBytes() {
         return local.getSummaries().getSizeBytes();
     }
 
     void sweepSummaries() {
+        getRollups().sweepRollups(List.of(database.getSnapshot()), System.nanoTime());
         local.getSummaries().sweepSummaries(List.of(database.getSnapshot()), System.nanoTime());
     }
 

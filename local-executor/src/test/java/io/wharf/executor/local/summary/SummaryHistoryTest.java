@@ -58,6 +58,8 @@ class SummaryHistoryTest {
             SELECT f.id, c.name FROM facts f JOIN customers c ON c.id = customer WHERE {time} ORDER BY c.tier, weight, f.id LIMIT 20
             SELECT f.id, c.name, price * 2, now() FROM facts f LEFT JOIN customers c ON c.id = customer WHERE {time} ORDER BY price, 1 LIMIT 9
             SELECT upper(note) FROM facts ORDER BY 1 LIMIT 7
+            SELECT upper(note), amount, price FROM facts WHERE {time} ORDER BY price DESC, id LIMIT 20
+            SELECT price >= 12.5, price < 12.351, quantity = 50.0, quantity > 49.5, count(*) FROM facts WHERE {time} GROUP BY 1, 2, 3, 4
             """.lines().toList();
 
     /** Joins with several matches, a residual condition or a subquery. */

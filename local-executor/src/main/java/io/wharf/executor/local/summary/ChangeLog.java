@@ -1,0 +1,255 @@
+package io.wharf.executor.local.summary;
+
+import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.state.TableDifference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded differences between the successive snapshots of a table that queries have read. Each is computed once for all
+ * rollups. Nodes link only to their successors, so the log is retained from the oldest node in use. Thread-safe.
+ */
+final class ChangeLog {
+    /** A larger difference is not held in memory. */
+    static final int MAX_DIFFERENCE_ROW_COUNT = 4 * SummaryVersions.MAX_NEAR_ROW_COUNT;
+
+    /** Concurrent queries may repeat a smaller difference instead of waiting for each other. */
+    private static final int MAX_UNSHARED_ROW_COUNT = 2048;
+
+    private static final int MAX_VERSION_COUNT = 64;
+
+    private record Change(EncodedRows rows, int sign) {}
+
+    /** All changed rows whose value of the window column is at least {@code minValue}, for the columns that need only {@code joins}. */
+    private record Difference(List<Change> changes, long minValue, Set<RollupJoin> joins) {
+        static final Difference EMPTY = new Difference(List.of(), Long.MIN_VALUE, Set.of());
+
+        void requireJoins(Rollup rollup) {
+            if (!rollup.needsOnlyJoins(joins)) {
+                throw new FallbackException("a difference lacks the changes of a joined table");
+            }
+        }
+
+        void collectSlices(ValueRange range, int sign, List<EncodedRows.Slice> output) {
+            if (range.start() < minValue) {
+                throw new FallbackException("a difference lacks the start of a window");
+            }
+            for (Change change : changes) {
+                change.rows.collectSlice(range, sign * change.sign, output);
+            }
+        }
+    }
+
+    /** One state of the table. The counts are cumulative. */
+    static final class Node {
+        final long sequence;
+        final long rowCount;
+        final long sizeBytes;
+
+        /** The difference to {@link #next}, which is set before it. */
+        private Difference difference = Difference.EMPTY;
+
+        private volatile @Nullable Node next;
+
+        private Node(long sequence, long rowCount, long sizeBytes) {
+            this.sequence = sequence;
+            this.rowCount = rowCount;
+            this.sizeBytes = sizeBytes;
+        }
+    }
+
+    /** The state of the table in one snapshot: that of a node, and a difference that is not in the log. */
+    static final class Position {
+        private final Node node;
+        private final Difference remainder;
+
+        private Position(Node node, Difference remainder) {
+            this.node = node;
+            this.remainder = remainder;
+        }
+
+        Node getNode() {
+            return node;
+        }
+
+        boolean isAtNode() {
+            return remainder.changes.isEmpty();
+        }
+
+        /** Appends {@code sign} times the changes of {@code rollup} in {@code range} from {@code origin}, which may be the later state, to this one. */
+        @SuppressWarnings("ReferenceEquality") // Successive differences share one set of joins, which is checked once.
+        void collectChanges(Rollup rollup, Node origin, ValueRange range, int sign, List<EncodedRows.Slice> output) {
+            remainder.requireJoins(rollup);
+            Set<RollupJoin> checkedJoins = remainder.joins;
+            boolean isForward = origin.sequence <= node.sequence;
+            long endSequence = Math.max(origin.sequence, node.sequence);
+            for (Node current = isForward ? origin : node; current.sequence < endSequence; ) {
+                Node next = Objects.requireNonNull(current.next);
+                if (current.difference.joins != checkedJoins) {
+                    current.difference.requireJoins(rollup);
+                    checkedJoins = current.difference.joins;
+                }
+                current.difference.collectSlices(range, isForward ? sign : -sign, output);
+                current = next;
+            }
+            remainder.collectSlices(range, sign, output);
+        }
+    }
+
+    /** A recent node, and a snapshot in which the table has its state. */
+    record Version(DatabaseSnapshot snapshot, TableSnapshot table, Node node, long creationNanos) {
+        /** Returns the position of the snapshots that agree with this one on the table and on those of {@code joins}. */
+        Position getPosition(Set<RollupJoin> joins) {
+            return new Position(node, new Difference(List.of(), Long.MIN_VALUE, joins));
+        }
+    }
+
+    private final RollupSource source;
+    private final Supplier<RowEncoder> encoders;
+    private final WorkLock differenceLock = new WorkLock();
+    private volatile List<Version> versions;
+
+    ChangeLog(RollupSource source, Supplier<RowEncoder> encoders, DatabaseSnapshot snapshot) {
+        this.source = source;
+        this.encoders = encoders;
+        this.versions = List.of(new Version(snapshot, source.getTable(snapshot), new Node(0, 0, 0), System.nanoTime()));
+    }
+
+    /** All differences after the result have the columns of the current encoder, or of a later one. */
+    synchronized Version getHead() {
+        return versions.getLast();
+    }
+
+    /** Returns the newest version that is not after {@code snapshot}, or else the oldest. */
+    Version findClosest(DatabaseSnapshot snapshot) {
+        List<Version> known = versions;
+        int index = known.size() - 1;
+        while (index > 0 && known.get(index).snapshot.getVersion() > snapshot.getVersion()) {
+            index--;
+        }
+        return known.get(index);
+    }
+
+    /** Returns a lower bound of the rows by which {@code snapshot} differs from {@code version}. */
+    long estimateDistance(Version version, DatabaseSnapshot snapshot) {
+        TableSnapshot table = source.getTable(snapshot);
+        return version.table.equals(table) ? 0 : TableDifference.estimateRowCount(version.table, table);
+    }
+
+    private boolean hasSameTables(Version version, DatabaseSnapshot snapshot, Set<RollupJoin> joins) {
+        return version.snapshot.equals(snapshot)
+                || (version.table.equals(source.getTable(snapshot))
+                        && Iterables.all(
+                                joins,
+                                join -> Objects.equals(join.findTable(version.snapshot), join.findTable(snapshot))));
+    }
+
+    /** Returns the position of the execution's snapshot, which is appended if it is the newest, or null if it is too distant. */
+    @Nullable
+    Position findPosition(Execution execution) {
+        DatabaseSnapshot snapshot = execution.getContext().snapshot();
+        while (true) {
+            Version closest = findClosest(snapshot);
+            Set<RollupJoin> joins = encoders.get().getJoins();
+            if (hasSameTables(closest, snapshot, joins)) {
+                return closest.getPosition(joins);
+            }
+            if (!canAppend(closest, snapshot) || estimateDistance(closest, snapshot) <= MAX_UNSHARED_ROW_COUNT) {
+                return derivePosition(closest, execution);
+            }
+            if (differenceLock.acquireOrAwaitRelease(execution.getContext().cancellation())) {
+                try {
+                    return derivePosition(findClosest(snapshot), execution);
+                } finally {
+                    differenceLock.releaseLock();
+                }
+            }
+        }
+    }
+
+    /** Like {@link #findPosition}, by the difference from {@code origin}. */
+    @Nullable
+    Position derivePosition(Version origin, Execution execution) {
+        DatabaseSnapshot snapshot = execution.getContext().snapshot();
+        if (estimateDistance(origin, snapshot) > MAX_DIFFERENCE_ROW_COUNT) {
+            return null;
+        }
+        TableDifference rows = TableDifference.findDifference(origin.table, source.getTable(snapshot));
+        if (RowSummarizer.countRows(rows.added()) + RowSummarizer.countRows(rows.removed())
+                > MAX_DIFFERENCE_ROW_COUNT) {
+            return null;
+        }
+        RowEncoder encoder = encoders.get();
+        Queue<Change> changes = new ConcurrentLinkedQueue<>();
+        Set<RollupJoin> joins = DifferenceReader.readDifference(
+                encoder, origin.snapshot, rows, execution, (changed, sign) -> changes.add(new Change(changed, sign)));
+        return tryAppend(origin, snapshot, new Difference(List.copyOf(changes), encoder.getMinValue(), joins), encoder);
+    }
+
+    private boolean canAppend(Version origin, DatabaseSnapshot snapshot) {
+        return origin.node.next == null
+                && snapshot.getVersion() >= origin.snapshot.getVersion()
+                && !TableDifference.hasUncommittedRows(source.getTable(snapshot))
+                && encoders.get().getJoins().stream()
+                        .flatMap(join -> Stream.ofNullable(join.findTable(snapshot)))
+                        .noneMatch(TableDifference::hasUncommittedRows);
+    }
+
+    private synchronized Position tryAppend(
+            Version origin, DatabaseSnapshot snapshot, Difference difference, RowEncoder encoder) {
+        if (!canAppend(origin, snapshot) || !encoder.equals(encoders.get())) {
+            return new Position(origin.node, difference);
+        }
+        long rowCount = origin.node.rowCount;
+        long sizeBytes = origin.node.sizeBytes;
+        for (Change change : difference.changes) {
+            rowCount += change.rows.getRowCount();
+            sizeBytes += change.rows.getSizeBytes();
+        }
+        Version head = new Version(
+                snapshot,
+                source.getTable(snapshot),
+                new Node(origin.node.sequence + 1, rowCount, sizeBytes),
+                System.nanoTime());
+        encoder.recordIncompleteJoins(difference.joins);
+        origin.node.difference = difference;
+        origin.node.next = head.node;
+        List<Version> extended =
+                new ArrayList<>(versions.subList(versions.size() == MAX_VERSION_COUNT ? 1 : 0, versions.size()));
+        extended.add(head);
+        versions = extended;
+
+        return head.getPosition(encoder.getJoins());
+    }
+
+    /** Replaces the snapshot of the head by {@code snapshot}, if the tables are the same in both. */
+    synchronized void renewHead(DatabaseSnapshot snapshot) {
+        Version head = versions.getLast();
+        if (hasSameTables(head, snapshot, encoders.get().getJoins())) {
+            List<Version> renewed = new ArrayList<>(versions);
+            renewed.set(renewed.size() - 1, new Version(snapshot, head.table, head.node, System.nanoTime()));
+            versions = renewed;
+        }
+    }
+
+    /** Releases the snapshots, except the newest, that were appended before {@code minNanos}. */
+    synchronized void removeOlder(long minNanos) {
+        int index = 0;
+        while (index < versions.size() - 1 && versions.get(index).creationNanos - minNanos < 0) {
+            index++;
+        }
+        versions = List.copyOf(versions.subList(index, versions.size()));
+    }
+}
+

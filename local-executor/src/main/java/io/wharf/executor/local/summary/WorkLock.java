@@ -1,0 +1,47 @@
+package io.wharf.executor.local.summary;
+
+import com.google.common.base.Throwables;
+import io.wharf.common.Cancellation;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Lets one query do work that concurrent ones would repeat. Its release wakes all of them at once. */
+final class WorkLock {
+    private final AtomicReference<@Nullable CompletableFuture<Void>> release = new AtomicReference<>();
+
+    /** Takes the lock and returns null, or returns a future for its release. */
+    @Nullable
+    CompletableFuture<Void> tryAcquire() {
+        return release.compareAndExchange(null, new CompletableFuture<>());
+    }
+
+    /** Takes the lock and returns true, or waits for its release and returns false. */
+    boolean acquireOrAwaitRelease(Cancellation cancellation) {
+        CompletableFuture<Void> pending = tryAcquire();
+        if (pending != null) {
+            awaitCompletion(pending.copy(), cancellation);
+        }
+        return pending == null;
+    }
+
+    void releaseLock() {
+        Objects.requireNonNull(release.getAndSet(null)).complete(null);
+    }
+
+    /** Waits for {@code future}, which is cancelled together with {@code cancellation}. */
+    static void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
+        try (Cancellation.Registration _ = cancellation.addListener(() -> future.cancel(false))) {
+            future.join();
+        } catch (CancellationException e) {
+            cancellation.throwIfCancelled();
+            throw e;
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw e;
+        }
+    }
+}
