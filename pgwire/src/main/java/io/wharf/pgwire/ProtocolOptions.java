@@ -1,8 +1,8 @@
 package io.wharf.pgwire;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.wharf.common.memory.MemoryUse;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
@@ -38,7 +38,8 @@ public record ProtocolOptions(
 
     /** Returns {@code connectionCount}, or fewer if that would leave the process less than a tenth of its file descriptors. */
     public static int limitByFileDescriptors(int connectionCount) {
-        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class).getMaxFileDescriptorCount();
+        long descriptorCount = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
         return (int) Math.min(connectionCount, descriptorCount / 10 * 9);
     }
 }

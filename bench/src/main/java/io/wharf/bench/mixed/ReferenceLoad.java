@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
 public final class ReferenceLoad implements AutoCloseable {
     /** The options of the load. */
     public static final class Options {
-        public static final String LIMITS = "--multiple, --query-factor, --connections and --dashboard-rows must be positive";
+        public static final String LIMITS =
+                "--multiple, --query-factor, --connections and --dashboard-rows must be positive";
 
         @Option(
                 names = "--multiple",
@@ -30,9 +31,9 @@ public final class ReferenceLoad implements AutoCloseable {
         private double multiple = 1;
 
         @Option(names = "--query-factor", description = "Multiplies only the rate of dashboard queries.")
-private double queryFactor = 1;
+        private double queryFactor = 1;
 
-@Option(names = "--connections", description = "The number of dashboard connections.")
+        @Option(names = "--connections", description = "The number of dashboard connections.")
         private int connectionCount = 2000;
 
         @Option(names = "--warmup-seconds", description = "How long the load runs before it is measured.")
@@ -46,11 +47,17 @@ private double queryFactor = 1;
                 description = "Index the table, and also search its whole history by tracking code and by customer.")
         private boolean searchesHistory;
 
-        @Option(names = "--statements", description = "Replace the standard dashboard statements by this many distinct generated ones.")
-private int statementCount;
+        @Option(
+                names = "--statements",
+                description = "Replace the standard dashboard statements by this many distinct generated ones.")
+        private int statementCount;
 
-public boolean isValid() {
-            return multiple > 0 && queryFactor > 0 && dashboardRowCount > 0 && connectionCount > 0 && warmupSeconds >= 0;
+        public boolean isValid() {
+            return multiple > 0
+                    && queryFactor > 0
+                    && dashboardRowCount > 0
+                    && connectionCount > 0
+                    && warmupSeconds >= 0;
         }
 
         double getMultiple() {
@@ -61,9 +68,9 @@ public boolean isValid() {
             this.multiple = multiple;
         }
 
-int getStatementCount() {
-return statementCount;
-}
+        int getStatementCount() {
+            return statementCount;
+        }
 
         void enableSearches() {
             searchesHistory = true;
@@ -110,9 +117,9 @@ return statementCount;
         this.hotKeys = new HotKeys(model.getDataset(), mergedHotKeyCount);
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);
-if (options.statementCount > 0) {
-run.report().addValue("dashboard_statements", options.statementCount);
-}
+        if (options.statementCount > 0) {
+            run.report().addValue("dashboard_statements", options.statementCount);
+        }
         if (options.searchesHistory) {
             HistorySearches.createIndexes(run, database);
         }
@@ -126,7 +133,8 @@ run.report().addValue("dashboard_statements", options.statementCount);
                 hotKeys,
                 options.connectionCount,
                 options.dashboardRowCount,
-                options.searchesHistory, options.statementCount);
+                options.searchesHistory,
+                options.statementCount);
         dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
     }
 
@@ -141,7 +149,9 @@ run.report().addValue("dashboard_statements", options.statementCount);
     /** Starts ingest and the open-loop dashboards, and returns after the warm-up. */
     public void startLoads() {
         run.printProgress("Warming up at %,.0f rows/s and %,.0f queries/s"
-                .formatted(options.multiple * ROWS_PER_SECOND, options.multiple * options.queryFactor * QUERIES_PER_SECOND));
+                .formatted(
+                        options.multiple * ROWS_PER_SECOND,
+                        options.multiple * options.queryFactor * QUERIES_PER_SECOND));
         startSecond = Clock.getSeconds() + 1;
         Clock.sleep(Duration.ofSeconds(startSecond).minusNanos(Clock.getNanos()));
         run.target()
@@ -151,8 +161,8 @@ run.report().addValue("dashboard_statements", options.statementCount);
         if (dimensions != null) {
             ingestLoads.add(dimensions.startLoad(ingest.getRecorder()));
         }
-        dashboardLoads.add(
-                dashboards.startLoad(Schedule.createPoisson(options.multiple * options.queryFactor * QUERIES_PER_SECOND, run.seed())));
+        dashboardLoads.add(dashboards.startLoad(
+                Schedule.createPoisson(options.multiple * options.queryFactor * QUERIES_PER_SECOND, run.seed())));
         Clock.sleep(Duration.ofSeconds(options.warmupSeconds));
         dashboards.startStalenessRecording();
     }
@@ -188,7 +198,9 @@ run.report().addValue("dashboard_statements", options.statementCount);
                             "server",
                             nodeId,
                             new NodeCpu(
-                                    cores, microsPerSecond / ROWS_PER_SECOND, microsPerSecond / options.queryFactor / QUERIES_PER_SECOND));
+                                    cores,
+                                    microsPerSecond / ROWS_PER_SECOND,
+                                    microsPerSecond / options.queryFactor / QUERIES_PER_SECOND));
         });
     }
 

@@ -219,7 +219,10 @@ public record ComputeNode(
         ProtocolServer server = runtime.addService(ProtocolServer.start(
                 engine,
                 ProtocolOptions.createDefault(
-                        sqlAddress, ProtocolOptions.limitByFileDescriptors(configuration.compute().maxConnections()), clientTls),
+                        sqlAddress,
+                        ProtocolOptions.limitByFileDescriptors(
+                                configuration.compute().maxConnections()),
+                        clientTls),
                 awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
         runtime.addService(new ActivityRecorder(engine, server, commits, runtime.getHttpPort()));

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -14,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,4 +252,3 @@ final class ChangeLog {
         versions = List.copyOf(versions.subList(index, versions.size()));
     }
 }
-

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import java.util.Objects;
 import com.google.common.base.Equivalence;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -8,6 +7,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.state.TableDifference;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,4 +43,3 @@ record RollupJoin(Symbol factSymbol, Equivalence.Wrapper<TableDefinition> table)
         return symbol.id() >> COLUMN_BITS == factSymbol.id() + 1;
     }
 }
-

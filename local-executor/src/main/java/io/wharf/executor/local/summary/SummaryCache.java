@@ -15,6 +15,8 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.TableDifference;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,8 +48,8 @@ public final class SummaryCache implements AutoCloseable {
     /** A summary has several versions, and must leave room for others. */
     private static final int SUMMARY_SIZE_DIVISOR = 6;
 
-    /** The queries that summaries have answered, and the table rows that were read to build and update them. */
-    public record Statistics(long answerCount, long rowCount) {}
+    /** The queries that summaries have answered, the table rows that were read to build and update them, and the differences that came from {@link KeyedChanges}. */
+    public record Statistics(long answerCount, long rowCount, long keyedDifferenceCount) {}
 
     /** {@code updateCost} is the fixed cost, in rows, of answering one query from a summary */
     public record Settings(long capacityBytes, long rollupCapacityBytes, int updateCost) {
@@ -66,6 +68,7 @@ public final class SummaryCache implements AutoCloseable {
             .build();
     private final Cache<Object, SummaryEntry> entries;
     private final RollupCache rollups;
+    private final Map<Object, KeyedChanges> keyedChanges = new ConcurrentHashMap<>();
     private final SummaryWorkers workers = new SummaryWorkers();
     private final ExecutorService queueThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("summary-queue-", 0).daemon().factory());
@@ -73,6 +76,7 @@ public final class SummaryCache implements AutoCloseable {
             2, Thread.ofPlatform().name("summary-sweeper-", 0).daemon().factory());
     private final LongAdder answerCount = new LongAdder();
     private final LongAdder rowCount = new LongAdder();
+    private final LongAdder keyedDifferenceCount = new LongAdder();
 
     public SummaryCache(Settings settings) {
         this.capacityBytes = settings.capacityBytes();
@@ -116,7 +120,7 @@ public final class SummaryCache implements AutoCloseable {
     }
 
     public Statistics getStatistics() {
-        return new Statistics(answerCount.sum(), rowCount.sum());
+        return new Statistics(answerCount.sum(), rowCount.sum(), keyedDifferenceCount.sum());
     }
 
     @Override
@@ -148,6 +152,7 @@ public final class SummaryCache implements AutoCloseable {
             changeVersions(request, entry, versions -> versions.removeOlder(minNanos));
             entry.renewBackgroundRequest();
         }
+        keyedChanges.values().removeIf(changes -> changes.removeOlder(minNanos));
     }
 
     /** Runs {@code action} for the one of {@code snapshots} that has the entry's tables. A query repeats what fails here. */
@@ -216,6 +221,10 @@ public final class SummaryCache implements AutoCloseable {
         return SummaryEntry.MIN_COST_RATIO * updateCost;
     }
 
+    KeyedChanges getKeyedChanges(Object key, Supplier<KeyedChanges> factory) {
+        return keyedChanges.computeIfAbsent(key, _ -> factory.get());
+    }
+
     RollupCache getRollups() {
         return rollups;
     }
@@ -257,6 +266,10 @@ public final class SummaryCache implements AutoCloseable {
     void recordAnswer(Execution execution) {
         getAnswerFlag(execution).set(true);
         answerCount.increment();
+    }
+
+    void recordKeyedDifference() {
+        keyedDifferenceCount.increment();
     }
 
     void recordRows(int count) {

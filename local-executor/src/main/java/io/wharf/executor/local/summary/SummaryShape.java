@@ -44,6 +44,7 @@ record SummaryShape(
         Pipeline pipeline,
         @Nullable WindowColumn window,
         List<Expression> boundValues,
+        @Nullable KeyedSource keyedSource,
         List<Dimension> dimensions,
         List<Symbol> edgeSymbols,
         @Nullable CachedJoins joins) {
@@ -98,6 +99,7 @@ record SummaryShape(
                 new Pipeline(access, steps),
                 window,
                 List.copyOf(analysis.boundValues),
+                KeyedSource.findSource(access, window, planner),
                 analysis.scans.stream()
                         .map(scan -> Dimension.createDimension(scan, pipeline, planner))
                         .toList(),
@@ -121,6 +123,7 @@ record SummaryShape(
                         pipeline,
                         window,
                         boundValues,
+                        keyedSource,
                         dimensions,
                         window == null || edgeSymbols.isEmpty()
                                 ? edgeSymbols

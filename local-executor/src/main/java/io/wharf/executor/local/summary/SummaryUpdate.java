@@ -277,7 +277,17 @@ final class SummaryUpdate implements AutoCloseable {
         }
         TableAccess access = rows.restrictAccess(covered);
         BucketBuilder.Targets targets = buckets.getTargets();
-        TableDifference difference = TableDifference.findDifference(sourceTable, targetTable);
+        KeyedSource keyedSource = request.shape().keyedSource();
+        TableDifference difference = Objects.requireNonNullElseGet(
+                keyedSource == null
+                        ? null
+                        : keyedSource.findDifference(
+                                source,
+                                covered.start(),
+                                Objects.requireNonNull(closest).rowCount(),
+                                mode != Mode.UNLOCKED && isCurrent(),
+                                request.execution()),
+                () -> TableDifference.findDifference(sourceTable, targetTable));
         DatabaseSnapshot joined = snapshot;
         for (long tableId : changedKeysByTable.keySet()) {
             joined = TableSubsets.replaceTable(joined, source.getTable(tableId));

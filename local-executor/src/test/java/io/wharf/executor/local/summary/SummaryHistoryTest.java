@@ -126,6 +126,36 @@ class SummaryHistoryTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void agreesWhenSummariesOfSingleValuesShareDifferences(long seed, @TempDir Path directory) {
+        Random random = new Random(seed);
+        List<String> templates = List.of(
+                "SELECT status, count(*), sum(price), max(price) FROM facts WHERE customer = {key} AND {time} GROUP BY 1",
+                "SELECT id, note FROM facts WHERE customer = {key} AND {time} ORDER BY weight DESC, id DESC LIMIT 30");
+        try (SummaryFixture fixture =
+                new SummaryFixture(directory, seed, new SummaryCache.Settings(256 << 20, 0, 64))) {
+            MutatingDatabase database = fixture.getDatabase();
+            for (int round = 0; round < 2 * ROUND_COUNT; round++) {
+                if (random.nextBoolean()) {
+                    database.applyRandomChange();
+                } else {
+                    database.updateFacts(database.getNextId() - random.nextInt(1, 400), database.getNextId());
+                }
+                DatabaseSnapshot snapshot =
+                        random.nextInt(8) == 0 ? database.createUncommittedSnapshot() : database.getSnapshot();
+                for (String template : templates) {
+                    int key = random.nextInt(3);
+                    fixture.checkQuery(
+                            SummaryFixture.formatQuery(template, 1000 * key + round, Long.MAX_VALUE)
+                                    .replace("{key}", Integer.toString(key)),
+                            snapshot);
+                }
+            }
+            assertThat(fixture.getStatistics().keyedDifferenceCount()).isGreaterThan(ROUND_COUNT);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void agreesWhileRowsChangeAroundSlowlyMovingBounds(long seed, @TempDir Path directory) {
         Random random = new Random(seed);
         List<String> templates = random.ints(0, TEMPLATES.size())
