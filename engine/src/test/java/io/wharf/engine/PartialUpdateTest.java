@@ -6,12 +6,15 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.table.MemoryRows;
+import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -105,6 +108,33 @@ class PartialUpdateTest extends EngineTestBase {
                 "23502");
         assertThat(local.query("UPDATE parcels SET c1 = 3 WHERE id = 5 RETURNING c0, c1, old.c1, c99"))
                 .containsExactly("2|3|6|104");
+    }
+
+    /** Nodes seal a chunk by its size, whether they replayed its commits or loaded a checkpoint. */
+    @Test
+    void passesNoValueOfADroppedColumnToTheNextVersion() {
+        local.execute("UPDATE parcels SET c7 = 0 WHERE id = 5");
+        local.execute("ALTER TABLE parcels DROP c7");
+        local.execute("UPDATE parcels SET c8 = 0 WHERE id = 5");
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            DatabaseState state = pin.getState();
+            DatabaseState loaded = Checkpoint.readState(
+                    state.getStorage(),
+                    state.getUploadScope().databasePrefix(),
+                    Checkpoint.write(state, null).getRoot());
+            long tableId = state.getCatalog()
+                    .findRelation("public", "parcels")
+                    .orElseThrow()
+                    .id();
+            assertThat(Stream.of(state, loaded)
+                            .map(each -> ((MemoryRows) each.getTable(tableId)
+                                            .getTail()
+                                            .getLast()
+                                            .data())
+                                    .getSizeBytes())
+                            .distinct())
+                    .hasSize(1);
+        }
     }
 
     @Test

@@ -17,7 +17,7 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     /** Returns whether {@link DataFileCache#readRows} decodes only the pages of the chosen rows, instead of the whole file. */
     boolean isPaged();
 
-    /** Returns whether this file reached the writer's byte limit, or a rewrite ended it and continued in another. */
+    /** Returns whether this file reached half of the writer's byte limit, or a rewrite ended it and continued in another. */
     boolean isFull();
 
     /** Returns the estimated mean size of a value of a variable-length column if that is large, and otherwise 0. */

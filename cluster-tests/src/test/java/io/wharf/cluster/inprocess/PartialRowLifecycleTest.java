@@ -17,12 +17,15 @@ import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.write.Workspace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,38 @@ class PartialRowLifecycleTest extends InProcessCluster {
         collectUntilAsserted(() -> assertThat(listFileKeys()).noneMatch(this::containsSecret));
         assertThat(counters.readCounters()).isEqualTo(Map.of(1L, 1L, 2L, 7L, 3L, 7L));
         assertThat(verifyStorage().problems()).isEmpty();
+    }
+
+    @Test
+    void aLongTransactionReleasesTheFlushedChunksOfItsBases() {
+        int rowCount = 40;
+        Workspace workspace = null;
+        for (long id = 100; id < 100 + rowCount; id++) {
+            counters.putCounter(id, -id);
+            try (PinnedSnapshot pin = counters.acquireSnapshot()) {
+                workspace = CounterTable.stagePartialUpdate(
+                        workspace == null ? Workspace.begin(pin.getState()) : workspace.rebase(pin.getState()),
+                        new long[] {id},
+                        null);
+            }
+            counters.compactTable();
+        }
+        long tableId = Iterables.getOnlyElement(Objects.requireNonNull(workspace)
+                        .getSnapshot()
+                        .getCatalog()
+                        .getRelations())
+                .id();
+        MemoryChunk staged = (MemoryChunk) workspace
+                .getSnapshot()
+                .getTable(tableId)
+                .getSegments()
+                .getLast()
+                .data();
+        assertThat(Objects.requireNonNullElseGet(staged.findPartialRows(), PartialRowList::new)
+                        .listCommittedChunks())
+                .hasSizeLessThan(rowCount / 2);
+        counters.commitWorkspace(workspace);
+        assertThat(counters.readCounters()).containsEntry(100L, -100L).containsEntry(139L, -139L);
     }
 
     @Test

@@ -385,7 +385,8 @@ public final class Transaction {
             hasBulkWrite |= !statement.isSmall()
                     && !CommandQueries.listWrites(statement.getPlan().getCommand())
                             .isEmpty();
-            pinIsReferenced |= workspace == null || log.isEnabled() || !statement.isSmall();
+            pinIsReferenced |=
+                    workspace == null || log.isEnabled() || !statement.isSmall() || changed.inheritsFromBase();
             workspace = changed;
         } catch (WharfException e) {
             recordDuplicateKeyRead(statement, e);

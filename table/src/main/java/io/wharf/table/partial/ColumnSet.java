@@ -3,6 +3,7 @@ package io.wharf.table.partial;
 import io.wharf.data.vector.BytesVector;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,6 +13,12 @@ public final class ColumnSet {
     public static final class Interner {
         private final Map<BitSet, ColumnSet> sets = new HashMap<>();
         private final BitSet scratch = new BitSet();
+        private final BitSet droppedIds = new BitSet(0);
+
+        /** Omits {@code columnIds} from each later union. */
+        void dropColumns(Collection<Integer> columnIds) {
+            columnIds.forEach(droppedIds::set);
+        }
 
         public ColumnSet internSet(BitSet ids) {
             ColumnSet set = sets.get(ids);
@@ -26,6 +33,7 @@ public final class ColumnSet {
             scratch.clear();
             scratch.or(first.bits);
             scratch.or(second.bits);
+            scratch.andNot(droppedIds);
             return internSet(scratch);
         }
     }

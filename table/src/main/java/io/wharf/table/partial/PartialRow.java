@@ -64,23 +64,25 @@ public record PartialRow(
         return baseRow == null ? this : mergeWithBase(baseRow, interner);
     }
 
-    /** Returns an equal row that has the base and the {@link #replacedRowId} of {@code baseRow}, which is its base row. */
+    /** Returns an equal row that has the base of {@code baseRow}, which is its base row. */
     PartialRow mergeWithBase(PartialRow baseRow, ColumnSet.Interner interner) {
         ColumnSet union = interner.internUnion(columns, baseRow.columns);
         int[] ids = union.getIds();
         @Nullable Object[] merged = values;
         if (ids.length > values.length) {
             merged = new Object[ids.length];
-            for (int rank = 0, ownRank = 0, baseRank = 0; rank < ids.length; rank++) {
-                if (baseRow.columns.containsId(ids[rank])) {
-                    merged[rank] = baseRow.values[baseRank++];
-                }
-                if (columns.containsId(ids[rank])) {
-                    merged[rank] = values[ownRank++];
-                }
+            for (int rank = 0, ownRank = 0; rank < ids.length; rank++) {
+                merged[rank] = columns.containsId(ids[rank])
+                        ? values[ownRank++]
+                        : baseRow.values[baseRow.columns.findRank(ids[rank])];
             }
         }
-        return new PartialRow(baseRow.base, baseRow.basePosition, union, merged, baseRow.replacedRowId);
+        return new PartialRow(
+                baseRow.base,
+                baseRow.basePosition,
+                union,
+                merged,
+                replacedRowId == NO_ROW_ID ? baseRow.replacedRowId : replacedRowId);
     }
 
     /** Returns true only if both rows have the same values. It reads no base row. */

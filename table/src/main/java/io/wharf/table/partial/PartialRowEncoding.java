@@ -36,6 +36,8 @@ public final class PartialRowEncoding {
     public static List<PartialRow> decodeCommit(PartialRowsRecord record, TableState table) {
         Decoded decoded = decodeRows(record, table.getDefinition());
         ColumnSet.Interner interner = new ColumnSet.Interner();
+        // A checkpoint lacks their values, and the size of a chunk must be the same on every node.
+        interner.dropColumns(table.getDefinition().listDroppedColumnIds());
         return decoded.values.createRows((rowIndex, columns, values) -> {
             long rowId = decoded.bases.getLong(rowIndex);
             TableSegment segment = table.getTree().findFloor(rowId);

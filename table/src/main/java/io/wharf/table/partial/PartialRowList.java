@@ -35,7 +35,8 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
     /** The ids of the columns that every row stores, or null without rows. */
     private final @Nullable BitSet completeIds;
 
-    private final PStack<SegmentData> bases;
+    /** The first row of each base. */
+    private final PStack<PartialRow> firstRows;
 
     // Shared with the longer and shorter prefixes.
     private final Map<SegmentData, Integer> referenceCounts;
@@ -47,7 +48,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         rowCount = 0;
         sizeBytes = 0;
         completeIds = null;
-        bases = ConsPStack.empty();
+        firstRows = ConsPStack.empty();
         referenceCounts = new ConcurrentHashMap<>();
         largeValueBytesById = new ConcurrentHashMap<>();
         resolved = new ResolvedColumns();
@@ -68,18 +69,18 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         } else {
             ids.or(prefix.completeIds);
         }
-        PStack<SegmentData> newBases = prefix.bases;
+        PStack<PartialRow> newFirstRows = prefix.firstRows;
         int position = prefix.rowCount;
         for (PartialRow row : newRows) {
             rows[position++] = row;
             row.columns().intersectInto(ids);
             if (referenceCounts.merge(row.base(), 1, Integer::sum) == 1) {
-                newBases = newBases.plus(row.base());
+                newFirstRows = newFirstRows.plus(row);
                 listLargeValueBytes(row.base()).forEach((id, bytes) -> largeValueBytesById.merge(id, bytes, Math::max));
             }
         }
         completeIds = ids;
-        bases = newBases;
+        firstRows = newFirstRows;
     }
 
     private static Map<Integer, Integer> listLargeValueBytes(SegmentData base) {
@@ -124,8 +125,17 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
                 Strings.nullToEmpty(column.missingValueText()).length());
     }
 
+    /** Returns the committed tail chunks that uncommitted rows keep in the heap as their bases. */
+    public List<MemoryChunk> listCommittedChunks() {
+        return firstRows.stream()
+                .filter(row -> row.replacedRowId() != PartialRow.NO_ROW_ID && row.base() instanceof MemoryChunk)
+                .map(row -> (MemoryChunk) row.base())
+                .toList();
+    }
+
     public List<StoredFile> listBaseFiles() {
-        return bases.stream()
+        return firstRows.stream()
+                .map(PartialRow::base)
                 .filter(StoredFile.class::isInstance)
                 .map(StoredFile.class::cast)
                 .toList();

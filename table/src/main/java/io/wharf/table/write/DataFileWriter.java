@@ -170,13 +170,23 @@ final class DataFileWriter implements AutoCloseable {
         }
     }
 
-    private void convertPartialRows() {
+    /** Makes the buffered rows independent of tail chunks. */
+    void releaseMemoryBases() {
+        appendPartialRows(takeRowsWithFileBases());
+    }
+
+    /** Completes the buffered partial rows that inherit from complete rows in memory, and removes and returns the others. */
+    private List<PartialRow> takeRowsWithFileBases() {
         ColumnSet.Interner interner = new ColumnSet.Interner();
         List<PartialRow> mergedRows =
                 partialRows.stream().map(row -> row.skipMemoryBase(interner)).toList();
         partialRows = new ArrayList<>();
         partialRowBytes = 0;
-        List<PartialRow> rows = completeRows(mergedRows, row -> row.base() instanceof MemoryRows);
+        return completeRows(mergedRows, row -> row.base() instanceof MemoryRows);
+    }
+
+    private void convertPartialRows() {
+        List<PartialRow> rows = takeRowsWithFileBases();
         if (rows.isEmpty()) {
             return;
         }
@@ -288,7 +298,7 @@ final class DataFileWriter implements AutoCloseable {
                         (descriptor, keyIndex) -> (keyIndex.isEmpty()
                                         ? descriptor
                                         : descriptor.setKeyIndex(keyIndex.get()))
-                                .setFull(sizeBytes >= MAX_FILE_MEMORY_BYTES)
+                                .setFull(sizeBytes >= MAX_FILE_MEMORY_BYTES / 2)
                                 .build())
                 .whenComplete((_, _) -> releaseBuffer.run()));
     }

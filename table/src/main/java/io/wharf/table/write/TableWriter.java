@@ -13,6 +13,7 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.key.KeyBatch;
+import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.PartialUpdate;
 import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.DataFileDescriptor;
@@ -23,6 +24,7 @@ import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.PersistentCatalog;
 import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.BitSet;
@@ -45,6 +47,9 @@ public final class TableWriter implements AutoCloseable {
     private static final long ALWAYS_INLINE_BYTES = 4 << 10;
     /** See {@link #extendInlineLimit}. */
     private static final int CATCH_UP_INLINE_FACTOR = 3;
+
+    /** The most flushed tail chunks that the uncommitted partial rows of a table keep in the heap. */
+    private static final int MAX_FLUSHED_BASE_COUNT = 2;
 
     /** Nodes prefetch a small announcement whole, so the files of a very large write must not arrive one by one. */
     private static final int MAX_EARLY_ANNOUNCEMENT_COUNT = 16;
@@ -218,6 +223,7 @@ public final class TableWriter implements AutoCloseable {
                 : workspace;
         if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows(), limitFactor)) {
             fileWriter.appendLiveRows(chunk, true);
+            fileWriter.releaseMemoryBases();
             table = table.withTree(table.getTree().removeSegment(chunk));
             target = target.withMovedChunk(original.getDefinition().id(), chunk);
         }
@@ -301,7 +307,21 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private boolean canAppendTo(MemoryChunk chunk, int limitFactor) {
-        return !chunk.isSealed() && fitsInline(chunk.getRowCount(), chunk.getSizeBytes(), limitFactor);
+        return !chunk.isSealed()
+                && fitsInline(chunk.getRowCount(), chunk.getSizeBytes(), limitFactor)
+                && countFlushedBases(chunk) <= MAX_FLUSHED_BASE_COUNT;
+    }
+
+    private long countFlushedBases(MemoryChunk chunk) {
+        PartialRowList rows = chunk.findPartialRows();
+        return rows == null
+                ? 0
+                : rows.listCommittedChunks().stream()
+                        .map(MemoryChunk::getFirstRowId)
+                        .distinct()
+                        .map(original.getTree()::findSegment)
+                        .filter(segment -> segment == null || segment.getRows() instanceof StoredFile)
+                        .count();
     }
 
     private boolean fitsInline(int additionalRowCount, long additionalBytes, int limitFactor) {

@@ -115,6 +115,12 @@ public final class Workspace {
                         tableId -> view.findTableState(tableId) != earlier.view.findTableState(tableId)));
     }
 
+    /** Returns whether uncommitted partial rows may need files of {@link #getBase}, whose version must then stay pinned until the commit. */
+    public boolean inheritsFromBase() {
+        return stagedTables.values().stream()
+                .anyMatch(staged -> staged.baseVersions().contains(base.getVersion()));
+    }
+
     /** Returns whether the changes refer to uploaded files. */
     public boolean isBulk() {
         for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
