@@ -98,7 +98,7 @@ public final class Dataset {
 
     /** Returns whether the history arrived at {@link #ROWS_PER_SECOND}, although new rows follow the wall clock. */
     public boolean hasLongHistory() {
-        return profile == Profile.LARGE;
+        return profile == Profile.LARGE || isWide();
     }
 
     public boolean hasUuidKeys() {

@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Profile {
     /** Wall-clock times, delayed rows, updates of old rows and dimensions, more types, and several forms of each write. */
     REALISTIC,
-    /** The realistic profile on 200 columns. Four of five written rows are updates of five columns. */
+    /** {@link #LARGE} on 200 columns. Four of five written rows are updates of five columns. */
     WIDE,
 
     /** {@link #REALISTIC} for a table that exceeds the caches: a long history, indexes, and queries on all of it. */

@@ -238,7 +238,8 @@ public final class StoredFile implements DataFile, SegmentRows {
         return descriptor.getBases().getFilesList().stream()
                 .filter(base -> isCounted.test(base.getFile().getObject().getKey()))
                 .mapToLong(base -> Math.min(
-                        base.getFile().getRowCount(), (long) base.getReferenceCount() * ParquetWriter.PAGE_ROW_COUNT))
+                        base.getFile().getRowCount(),
+                        (long) base.getReferenceCount() * ParquetWriter.SHORT_PAGE_ROW_COUNT))
                 .sum();
     }
 

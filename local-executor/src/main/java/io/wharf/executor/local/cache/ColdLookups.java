@@ -6,6 +6,7 @@ import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.parquet.ParquetWriter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -27,7 +28,6 @@ final class ColdLookups {
     /** Other threads, storage and the collector spend about as much CPU time on a read as its own thread. */
     private static final int READ_CPU_FACTOR = 2;
 
-    private static final int TYPICAL_PAGE_ROW_COUNT = 8192;
     private static final long PAGE_READ_NANOS = 15_000;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -179,7 +179,9 @@ final class ColdLookups {
         long readNanos = System.nanoTime() - startNanos;
         // A virtual thread has no CPU clock.
         long pageCount = (long) uses.size()
-                * Math.min(positions.length, Math.ceilDiv(file.getFile().getRowCount(), TYPICAL_PAGE_ROW_COUNT));
+                * Math.min(
+                        positions.length,
+                        Math.ceilDiv(file.getFile().getRowCount(), ParquetWriter.SHORT_PAGE_ROW_COUNT));
         recordRead(file, demand, readNanos, Math.min(readNanos, pageCount * PAGE_READ_NANOS));
         return rows;
     }
