@@ -20,7 +20,7 @@ final class FilterPushdown {
     static Plan.Filter pushConjuncts(Plan.Filter filter) {
         Plan input = filter.input();
         if (input instanceof Plan.Filter inner) {
-            return pushConjuncts((Plan.Filter) addFilter(inner, List.of(filter.condition())));
+            return pushConjuncts((Plan.Filter) Plans.addFilter(inner, List.of(filter.condition())));
         }
         List<Expression> remaining = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(filter.condition())) {
@@ -35,24 +35,13 @@ final class FilterPushdown {
         return new Plan.Filter(input, Expressions.combineConjuncts(remaining));
     }
 
-    /** Returns the rows of {@code input} that satisfy {@code conjuncts}, which follow any that it already has. */
-    static Plan addFilter(Plan input, List<Expression> conjuncts) {
-        if (conjuncts.isEmpty()) {
-            return input;
-        }
-        Expression condition = Expressions.combineConjuncts(conjuncts);
-        return input instanceof Plan.Filter filter
-                ? new Plan.Filter(filter.input(), Expressions.combineConjuncts(List.of(filter.condition(), condition)))
-                : new Plan.Filter(input, condition);
-    }
-
     private static @Nullable Plan pushIntoJoin(Plan.Join join, Expression conjunct) {
         boolean filtersLeft =
                 join.kind() == Plan.JoinKind.LEFT || (join.kind() == Plan.JoinKind.INNER && join.lateral());
         if (filtersLeft && Expressions.isLocalTo(conjunct, join.left())) {
             return new Plan.Join(
                     join.kind(),
-                    addFilter(join.left(), List.of(conjunct)),
+                    Plans.addFilter(join.left(), List.of(conjunct)),
                     join.right(),
                     join.condition(),
                     join.lateral());
@@ -61,7 +50,7 @@ final class FilterPushdown {
                 ? new Plan.Join(
                         join.kind(),
                         join.left(),
-                        addFilter(join.right(), List.of(conjunct)),
+                        Plans.addFilter(join.right(), List.of(conjunct)),
                         join.condition(),
                         join.lateral())
                 : null;
@@ -87,7 +76,7 @@ final class FilterPushdown {
         }
         return Plans.mapInputs(
                 node,
-                input -> addFilter(
+                input -> Plans.addFilter(
                         input,
                         List.of(
                                 node instanceof Plan.SetOperation

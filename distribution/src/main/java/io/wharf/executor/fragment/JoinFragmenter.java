@@ -1,5 +1,6 @@
 package io.wharf.executor.fragment;
 
+import io.wharf.optimizer.rewrite.InnerJoins;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -33,12 +34,8 @@ final class JoinFragmenter {
         this.requiredOutputs = requiredOutputs;
     }
 
-    static boolean isReorderable(Plan plan) {
-        return plan instanceof Plan.Join join && join.kind() == Plan.JoinKind.INNER && !join.lateral();
-    }
-
     Fragment fragmentJoin(Plan.Join join) {
-        if (isReorderable(join)) {
+        if (InnerJoins.isJoinTree(join)) {
             return fragmentInnerJoins(join);
         }
         pendingConjuncts.addAll(Expressions.splitConjuncts(join.condition()));
@@ -55,9 +52,7 @@ final class JoinFragmenter {
 
     /** Joins each small relation to a large one, whose rows it may remove, and then the large ones from the smallest up. */
     Fragment fragmentInnerJoins(Plan tree) {
-        List<Plan> relations = new ArrayList<>();
-        collectRelations(tree, relations);
-        relations.replaceAll(this::filterRelation);
+        InnerJoins joins = InnerJoins.flattenTree(tree); pendingConjuncts.addAll(joins.conjuncts()); List<Plan> relations = joins.relations().stream().map(this::filterRelation).toList();
         List<Fragment> large = new ArrayList<>();
         List<Fragment> small = new ArrayList<>();
         for (Plan relation : relations) {
@@ -84,17 +79,7 @@ final class JoinFragmenter {
                 findRequiredSymbols());
         // The general executor finds the keys of a join only in the filter directly above it.
         Plan.Filter filter = (Plan.Filter) filtered.plan();
-        return filtered.withPlan(FilterPushdown.addFilter(filter.input(), List.of(filter.condition())));
-    }
-
-    private void collectRelations(Plan plan, List<Plan> relations) {
-        if (isReorderable(plan) || (plan instanceof Plan.Filter filter && isReorderable(filter.input()))) {
-            Plans.getInputs(plan).forEach(input -> collectRelations(input, relations));
-            pendingConjuncts.addAll(
-                    Expressions.splitConjuncts(Plans.getExpressions(plan).getFirst()));
-        } else {
-            relations.add(plan);
-        }
+        return filtered.withPlan(Plans.addFilter(filter.input(), List.of(filter.condition())));
     }
 
     /** Searches breadth-first, because the shortest path from a large table most likely follows foreign keys, and so multiplies no rows. */
@@ -119,7 +104,7 @@ final class JoinFragmenter {
     }
 
     private Plan filterRelation(Plan relation) {
-        return FilterPushdown.addFilter(
+        return Plans.addFilter(
                 relation,
                 takeConjuncts(conjunct -> Expressions.isLocalTo(conjunct, relation)
                         || (conjunct instanceof Expression.SubqueryComparison comparison
@@ -184,7 +169,7 @@ final class JoinFragmenter {
     /** A condition that can fail waits for all joins, unless it is a key. */
     private Plan createInnerJoin(Plan left, Plan right) {
         Plan product = new Plan.Join(Plan.JoinKind.INNER, left, right, Expressions.TRUE, false);
-        return FilterPushdown.addFilter(
+        return Plans.addFilter(
                 product,
                 takeConjuncts(conjunct -> Expressions.isLocalTo(conjunct, product)
                         && (Fallibility.isLeakproof(conjunct)

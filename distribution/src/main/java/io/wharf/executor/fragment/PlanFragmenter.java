@@ -1,5 +1,6 @@
 package io.wharf.executor.fragment;
 
+import io.wharf.optimizer.rewrite.InnerJoins;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -176,7 +177,7 @@ public final class PlanFragmenter {
     }
 
     private Fragment fragmentFilter(Plan.Filter filter, Set<Symbol> required) {
-        if (JoinFragmenter.isReorderable(filter.input())) {
+        if (InnerJoins.isJoinTree(filter)) {
             return new JoinFragmenter(this, exchanges, required).fragmentInnerJoins(filter);
         }
         Set<Symbol> inputs = findRequiredInputs(filter, required);

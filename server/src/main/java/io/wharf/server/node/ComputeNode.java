@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import io.wharf.optimizer.pruning.RuntimeFilterExecutor;
 import com.google.common.collect.Comparators;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -156,8 +157,7 @@ public record ComputeNode(
                 address,
                 configuration.compute().distributedScanRows(),
                 directory.resolve("spill")));
-        LocalExecutor localExecutor = runtime.addService(new LocalExecutor(
-                scans.getExecutor(),
+        LocalExecutor localExecutor = runtime.addService(new LocalExecutor(new RuntimeFilterExecutor(scans.getExecutor(), RuntimeFilterExecutor.DEFAULT_MIN_ROW_COUNT),
                 tableStorage.getFileCache(),
                 ColumnCache.Settings.createDefault(
                         cacheDirectory.resolve("columns"),

@@ -265,7 +265,18 @@ public final class Plans {
         return plan.outputs().equals(outputs) ? plan : new Plan.Project(plan, passSymbols(outputs));
     }
 
-    /** Returns the rows of {@code plan} under the symbols {@code outputs}. */
+        /** Returns the rows of {@code input} that satisfy {@code conjuncts}, which follow any that it already has. */
+    public static Plan addFilter(Plan input, List<Expression> conjuncts) {
+        if (conjuncts.isEmpty()) {
+            return input;
+        }
+        Expression condition = Expressions.combineConjuncts(conjuncts);
+        return input instanceof Plan.Filter filter
+                ? new Plan.Filter(filter.input(), Expressions.combineConjuncts(List.of(filter.condition(), condition)))
+                : new Plan.Filter(input, condition);
+    }
+
+/** Returns the rows of {@code plan} under the symbols {@code outputs}. */
     public static Plan renameOutputs(Plan plan, List<Symbol> outputs) {
         return new Plan.Project(
                 plan,
