@@ -1,5 +1,6 @@
 package io.wharf.duckdb;
 
+import io.wharf.data.vector.VectorBuilder;
 import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_VECTOR;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
@@ -226,7 +227,8 @@ final class VectorReader {
 
     private static ObjectVector readObjects(
             long vector, SqlType type, int start, int count, boolean @Nullable [] nulls) {
-        IntFunction<Object> reader = createObjectReader(vector, type, start, count, nulls);
+        if (PhysicalType.of(type) == PhysicalType.DECIMAL) { return readWideDecimals(VectorLayout.getValueAddress(vector, type, start), type, count, nulls); }
+IntFunction<Object> reader = createObjectReader(vector, type, start, count, nulls);
         @Nullable Object[] values = new Object[count];
         for (int index = 0; index < count; index++) {
             if (nulls == null || !nulls[index]) {
@@ -236,7 +238,20 @@ final class VectorReader {
         return new ObjectVector(type, count, nulls, values);
     }
 
-    private static IntFunction<Object> createObjectReader(
+    /** Most values of a wide type, such as sums, are small enough to need no object. */
+private static ObjectVector readWideDecimals(long data, SqlType type, int count, boolean @Nullable [] nulls) {
+VectorBuilder builder = new VectorBuilder(type, count);
+for (int index = 0; index < count; index++) {
+long address = data + WIDE_VALUE_BYTES * index;
+long low = MEMORY.get(JAVA_LONG_UNALIGNED, address);
+if (nulls != null && nulls[index]) { builder.appendNull(); }
+else if (MEMORY.get(JAVA_LONG_UNALIGNED, address + Long.BYTES) == low >> (Long.SIZE - 1)) { builder.appendDecimal(low, type.scale()); }
+else { builder.appendValue(readDecimal(address, type.scale())); }
+}
+return (ObjectVector) builder.build();
+}
+
+private static IntFunction<Object> createObjectReader(
             long vector, SqlType type, int start, int count, boolean @Nullable [] nulls) {
         PhysicalType physicalType = PhysicalType.of(type);
         if (physicalType == PhysicalType.STRUCT) {
@@ -247,10 +262,7 @@ final class VectorReader {
             return createListReader(
                     data, LIST_VECTOR_GET_CHILD.call(vector), DuckDbTypes.getElementType(type), count, nulls);
         }
-        if (physicalType == PhysicalType.INTERVAL) {
-            return index -> readInterval(data + WIDE_VALUE_BYTES * index);
-        }
-        return index -> readDecimal(data + WIDE_VALUE_BYTES * index, type.scale());
+        return index -> readInterval(data + WIDE_VALUE_BYTES * index);
     }
 
     private static IntFunction<Object> createUnconstrainedNumericReader(long vector, int start, int count) {
