@@ -61,7 +61,7 @@ public final class QueryTaskWorker {
         TaskInputs inputs = new TaskInputs(request.getInputsList(), exchanges, context.cancellation());
         try {
             new OutputPartitioner(output, plan.getOutputTypes(), request.getKeyIndexesList(), exchanges.getAccount())
-                    .writeRows(executor.prepareQuery(plan).execute(inputs.addToContext(context)));
+                    .writeRows(executor.prepareBulkQuery(plan).execute(inputs.addToContext(context)));
         } catch (WharfException failure) {
             inputs.throwIfLost();
             throw failure;

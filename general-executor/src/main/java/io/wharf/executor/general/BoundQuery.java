@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SessionContext;
@@ -56,7 +57,7 @@ final class BoundQuery {
     private final Map<String, List<RowBatch>> inputsByName = new HashMap<>();
     private final List<Plan.TableScan> scans = new ArrayList<>();
 
-    private final Map<String, TableDefinition> tablesByPath = new HashMap<>();
+    private final Map<String, TableDefinition> tablesByPath = new ConcurrentHashMap<>();
     private final Set<Symbol> usedSymbols = new HashSet<>();
     private final DatabaseSnapshot snapshot;
     private final Map<String, PagedRows> pagedInputs;
@@ -122,9 +123,11 @@ final class BoundQuery {
         Plans.forEachNode(plan, nodes::add);
         boolean isLarge = (rowCount >= LARGE_JOIN_ROW_COUNT && nodes.stream().anyMatch(Plan.Join.class::isInstance))
                 || (rowCount >= LARGE_FILTER_ROW_COUNT && nodes.stream().anyMatch(Plan.Filter.class::isInstance));
-        return !isLarge
-                || nodes.stream()
-                        .anyMatch(node -> node instanceof Plan.Sort
+        return !isLarge || ordersRows(); }
+
+boolean isVolatile() { return Plans.isVolatile(plan); }
+
+boolean ordersRows() { return Plans.containsNode(plan, node -> node instanceof Plan.Sort
                                 || node instanceof Plan.Limit
                                 || node instanceof Plan.Window
                                 || node instanceof Plan.DistinctOn);
