@@ -1,6 +1,5 @@
 package io.wharf.duckdb;
 
-import io.wharf.data.vector.VectorBuilder;
 import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.DATA_CHUNK_GET_VECTOR;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
@@ -30,6 +29,7 @@ import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ObjectVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.VectorBuilder;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -227,8 +227,10 @@ final class VectorReader {
 
     private static ObjectVector readObjects(
             long vector, SqlType type, int start, int count, boolean @Nullable [] nulls) {
-        if (PhysicalType.of(type) == PhysicalType.DECIMAL) { return readWideDecimals(VectorLayout.getValueAddress(vector, type, start), type, count, nulls); }
-IntFunction<Object> reader = createObjectReader(vector, type, start, count, nulls);
+        if (PhysicalType.of(type) == PhysicalType.DECIMAL) {
+            return readWideDecimals(VectorLayout.getValueAddress(vector, type, start), type, count, nulls);
+        }
+        IntFunction<Object> reader = createObjectReader(vector, type, start, count, nulls);
         @Nullable Object[] values = new Object[count];
         for (int index = 0; index < count; index++) {
             if (nulls == null || !nulls[index]) {
@@ -239,19 +241,23 @@ IntFunction<Object> reader = createObjectReader(vector, type, start, count, null
     }
 
     /** Most values of a wide type, such as sums, are small enough to need no object. */
-private static ObjectVector readWideDecimals(long data, SqlType type, int count, boolean @Nullable [] nulls) {
-VectorBuilder builder = new VectorBuilder(type, count);
-for (int index = 0; index < count; index++) {
-long address = data + WIDE_VALUE_BYTES * index;
-long low = MEMORY.get(JAVA_LONG_UNALIGNED, address);
-if (nulls != null && nulls[index]) { builder.appendNull(); }
-else if (MEMORY.get(JAVA_LONG_UNALIGNED, address + Long.BYTES) == low >> (Long.SIZE - 1)) { builder.appendDecimal(low, type.scale()); }
-else { builder.appendValue(readDecimal(address, type.scale())); }
-}
-return (ObjectVector) builder.build();
-}
+    private static ObjectVector readWideDecimals(long data, SqlType type, int count, boolean @Nullable [] nulls) {
+        VectorBuilder builder = new VectorBuilder(type, count);
+        for (int index = 0; index < count; index++) {
+            long address = data + WIDE_VALUE_BYTES * index;
+            long low = MEMORY.get(JAVA_LONG_UNALIGNED, address);
+            if (nulls != null && nulls[index]) {
+                builder.appendNull();
+            } else if (MEMORY.get(JAVA_LONG_UNALIGNED, address + Long.BYTES) == low >> (Long.SIZE - 1)) {
+                builder.appendDecimal(low, type.scale());
+            } else {
+                builder.appendValue(readDecimal(address, type.scale()));
+            }
+        }
+        return (ObjectVector) builder.build();
+    }
 
-private static IntFunction<Object> createObjectReader(
+    private static IntFunction<Object> createObjectReader(
             long vector, SqlType type, int start, int count, boolean @Nullable [] nulls) {
         PhysicalType physicalType = PhysicalType.of(type);
         if (physicalType == PhysicalType.STRUCT) {

@@ -1,6 +1,5 @@
 package io.wharf.duckdb;
 
-import io.wharf.data.vector.DecimalSlots;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_CHILD;
 import static io.wharf.duckdb.NativeFunction.LIST_VECTOR_GET_SIZE;
 import static io.wharf.duckdb.NativeFunction.STRUCT_VECTOR_GET_CHILD;
@@ -31,6 +30,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.DecimalSlots;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.ObjectVector;
@@ -280,11 +280,12 @@ final class VectorWriter {
 
     private static void writeDecimals(long data, SqlType decimalType, ObjectVector source, int start, int count) {
         long[] slots = source.findDecimalSlots();
-for (int index = 0; index < count; index++) {
-if (slots != null && DecimalSlots.getScale(slots[start + index]) == decimalType.scale()) {
-long unscaled = DecimalSlots.getUnscaledValue(slots[start + index]);
-writeWideValue(data, index, unscaled, unscaled >> (Long.SIZE - 1));
-} else if (source.getValue(start + index) instanceof BigDecimal value && !tryWriteDecimal(data, index, value, decimalType)) {
+        for (int index = 0; index < count; index++) {
+            if (slots != null && DecimalSlots.getScale(slots[start + index]) == decimalType.scale()) {
+                long unscaled = DecimalSlots.getUnscaledValue(slots[start + index]);
+                writeWideValue(data, index, unscaled, unscaled >> (Long.SIZE - 1));
+            } else if (source.getValue(start + index) instanceof BigDecimal value
+                    && !tryWriteDecimal(data, index, value, decimalType)) {
                 writeDecimal(data, index, value, decimalType);
             }
         }

@@ -49,8 +49,8 @@ public final class TpcdsCommand extends WorkloadCommand {
     @Override
     protected void validateOptions() {
         requireOption(
-                scaleFactor >= 0.01 && repetitionCount > 0,
-                "--scale-factor must be at least 0.01, and --repetitions positive");
+                scaleFactor >= 1 && repetitionCount > 0,
+                "--scale-factor must be at least 1, and --repetitions positive");
         requireOption(
                 Files.isRegularFile(queryJar) && queryJar.toString().endsWith(".jar"),
                 "--queries must be a jar file, but was " + queryJar);

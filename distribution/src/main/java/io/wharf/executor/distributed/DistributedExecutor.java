@@ -10,15 +10,19 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.QueryProfile;
+import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.fragment.FragmentSizes;
 import io.wharf.executor.fragment.PlanFragmenter;
+import io.wharf.executor.fragment.Stage;
 import io.wharf.executor.proto.TaskInput;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -68,13 +72,25 @@ public final class DistributedExecutor implements QueryExecutor {
         return new PreparedQuery() {
             @Override
             public RowStream execute(ExecutionContext context) {
-                return tryDistribution(plan, context, peers -> runStages(plan, context, peers))
+                return tryDistribution(plan, context, peers -> runStages(plan, context, peers, (_, _) -> {}))
                         .orElseGet(() -> wholeQuery.execute(context));
             }
 
             @Override
             public QueryProfile profileRun(ExecutionContext context) {
-                return wholeQuery.profileRun(context);
+                List<String> lines = new ArrayList<>();
+                return tryDistribution(
+                                plan,
+                                context,
+                                peers -> runStages(plan, context, peers, (coordinator, lastStage) -> {
+                                    lines.addAll(PlanText.describePlan(
+                                            "Distributed on " + (peers.size() + 1) + " nodes",
+                                            lastStage.plan(),
+                                            _ -> ""));
+                                    lines.addAll(coordinator.describeStages());
+                                }))
+                        .map(rows -> new QueryProfile(lines, QueryProfile.countRows(rows)))
+                        .orElseGet(() -> wholeQuery.profileRun(context));
             }
 
             @Override
@@ -117,7 +133,9 @@ public final class DistributedExecutor implements QueryExecutor {
         }
     }
 
-    private Optional<RowStream> runStages(Plan plan, ExecutionContext context, List<ScanPeer> peers) {
+    /** Calls {@code observer} before the last stage starts. */
+    private Optional<RowStream> runStages(
+            Plan plan, ExecutionContext context, List<ScanPeer> peers, BiConsumer<QueryCoordinator, Stage> observer) {
         FragmentSizes sizes = new FragmentSizes(peers.size() + 1, settings.minRowCount());
         QueryTaskClient client = new QueryTaskClient(localWorker, peers, transport, settings, context);
         try {
@@ -132,6 +150,7 @@ public final class DistributedExecutor implements QueryExecutor {
                         StageTask task = new StageTask(stage.tables(), 0, 1, settings.nodeId());
                         List<TaskInput> inputs = coordinator.collectInputs(stage, task);
                         client.releaseOutputs(inputs);
+                        observer.accept(coordinator, stage);
                         ExecutionContext lastContext = new TaskInputs(
                                         inputs, localWorker.getExchanges(), context.cancellation())
                                 .addToContext(task.restrictContext(context, context.cancellation()));
@@ -167,7 +186,11 @@ public final class DistributedExecutor implements QueryExecutor {
     private record FinalRows(RowStream rows, QueryTaskClient client) implements RowStream {
         @Override
         public @Nullable RowBatch readBatch() {
-            return rows.readBatch();
+            RowBatch batch = rows.readBatch();
+            if (batch == null) {
+                client.close();
+            }
+            return batch;
         }
 
         @Override

@@ -1,12 +1,17 @@
 package io.wharf.executor.distributed;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.fragment.Exchange;
 import io.wharf.executor.fragment.FragmentSizes;
 import io.wharf.executor.fragment.Stage;
+import io.wharf.executor.proto.OutputSlice;
 import io.wharf.executor.proto.TaskInput;
 import io.wharf.sql.plan.Determinism;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +40,7 @@ final class QueryCoordinator {
     private final ScanSettings settings;
     private final FragmentSizes sizes;
     private final int partitionCount;
+    private final Map<Integer, Long> elapsedNanosByExchangeId = new HashMap<>();
     private final Map<Integer, StageRun> runsByExchangeId = new TreeMap<>();
 
     QueryCoordinator(
@@ -68,6 +74,30 @@ final class QueryCoordinator {
                     .map(client::copyRemoteSlices)
                     .toList();
         });
+    }
+
+    /** Returns the lines that EXPLAIN ANALYZE prints for the stages that have run. */
+    List<String> describeStages() {
+        List<String> lines = new ArrayList<>();
+        runsByExchangeId.forEach((id, run) -> {
+            List<OutputSlice> outputs =
+                    Lists.transform(listResults(run.exchange), StageTask.Result::sliceAllPartitions);
+            String title = "Exchange %d%s: %d tasks, %d bytes%s"
+                    .formatted(
+                            id,
+                            run.exchange.isHashed() ? ", partitioned by hash" : "",
+                            run.tasks.size(),
+                            outputs.stream()
+                                    .mapToLong(OutputSlice::getSizeBytes)
+                                    .sum(),
+                            PlanText.formatMeasurement(
+                                    outputs.stream()
+                                            .mapToLong(OutputSlice::getRowCount)
+                                            .sum(),
+                                    elapsedNanosByExchangeId.getOrDefault(id, 0L)));
+            lines.addAll(PlanText.describePlan(title, run.exchange.producer().plan(), _ -> ""));
+        });
+        return lines;
     }
 
     /** Each loss excludes a node, so the attempts are bounded. */
@@ -121,11 +151,7 @@ final class QueryCoordinator {
                         .map(index -> createTask(exchange, run.tasks.get(index), needsCoordinator))
                         .toList(),
                 (index, _, result) -> run.resultsByTaskIndex.put(taskIndexes.get(index), result));
-        LOG.debug(
-                "exchange {} ran {} tasks in {} ms",
-                exchange.id(),
-                taskIndexes.size(),
-                (System.nanoTime() - startNanos) / 1_000_000);
+        elapsedNanosByExchangeId.merge(exchange.id(), System.nanoTime() - startNanos, Long::sum);
     }
 
     /** A task that chooses among ties may choose other rows when it runs again, so nothing that was computed from its first run may remain. */

@@ -26,6 +26,8 @@ final class ExchangePlanner {
     /** Sending a row through an exchange costs about as much as adding this many to a hash table. */
     private static final int EXCHANGE_ROW_COST = 3;
 
+    private static final long MAX_STREAMED_ROW_COUNT = 500_000;
+
     /** Two inputs whose matching rows are in the same task. */
     record AlignedInputs(Fragment probe, Fragment build) {}
 
@@ -99,8 +101,22 @@ final class ExchangePlanner {
 
     /** Returns all rows of {@code input} in one task. */
     Fragment gatherRows(Fragment input, Set<Symbol> required) {
-        return (!input.isDivided() || keepsAllRows(input.plan()) ? input : addExchange(input, List.of(), required))
-                .withoutDivision();
+        return gatherRows(input, required, !Plans.containsNode(input.plan(), Plan.Join.class::isInstance));
+    }
+
+    /** With {@code prefersStreaming}, the task scans the tables of {@code input} itself if that yields many rows, so that they are not stored. */
+    Fragment gatherRows(Fragment input, Set<Symbol> required, boolean prefersStreaming) {
+        if (!input.isDivided() || keepsAllRows(input.plan())) {
+            return input.withoutDivision();
+        }
+        if (!prefersStreaming
+                || PlanFragmenter.readsAllRows(input.plan())
+                || !input.dividedLeaves().stream().allMatch(Plan.TableScan.class::isInstance)) {
+            return addExchange(input, List.of(), required).withoutDivision();
+        }
+        Fragment rows = addExchange(
+                input.withPlan(PlanFragmenter.limitRows(input.plan(), MAX_STREAMED_ROW_COUNT)), List.of(), required);
+        return (rows.rowCount() < MAX_STREAMED_ROW_COUNT ? rows : input).withoutDivision();
     }
 
     /** Returns a fragment that yields the same rows of {@code input} in every task. */

@@ -1,9 +1,9 @@
 package io.wharf.executor.fragment;
 
-import io.wharf.optimizer.rewrite.InnerJoins;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import io.wharf.optimizer.rewrite.InnerJoins;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fallibility;
@@ -52,7 +52,10 @@ final class JoinFragmenter {
 
     /** Joins each small relation to a large one, whose rows it may remove, and then the large ones from the smallest up. */
     Fragment fragmentInnerJoins(Plan tree) {
-        InnerJoins joins = InnerJoins.flattenTree(tree); pendingConjuncts.addAll(joins.conjuncts()); List<Plan> relations = joins.relations().stream().map(this::filterRelation).toList();
+        InnerJoins joins = InnerJoins.flattenTree(tree);
+        pendingConjuncts.addAll(joins.conjuncts());
+        List<Plan> relations =
+                joins.relations().stream().map(this::filterRelation).toList();
         List<Fragment> large = new ArrayList<>();
         List<Fragment> small = new ArrayList<>();
         for (Plan relation : relations) {

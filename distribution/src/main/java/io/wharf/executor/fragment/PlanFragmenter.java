@@ -1,12 +1,12 @@
 package io.wharf.executor.fragment;
 
-import io.wharf.optimizer.rewrite.InnerJoins;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.wharf.data.SqlType;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.optimizer.pruning.ConstantFolder;
+import io.wharf.optimizer.rewrite.InnerJoins;
 import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
@@ -107,7 +107,10 @@ public final class PlanFragmenter {
     Plan gatherQuery(Plan query) {
         Set<Symbol> outputs = Set.copyOf(query.outputs());
         return Plans.selectOutputs(
-                exchanges.gatherRows(fragmentNode(query, outputs), outputs).plan(), query.outputs());
+                exchanges
+                        .gatherRows(fragmentNode(query, outputs), outputs, true)
+                        .plan(),
+                query.outputs());
     }
 
     /** Returns the rows of the uncorrelated {@code plan}, with at least those of its outputs that are {@code required}. */
@@ -223,11 +226,15 @@ public final class PlanFragmenter {
         if (!input.isDivided() || rowLimit == null) {
             return exchanges.gatherRows(input, required);
         }
-        Plan firstRows = new Plan.Limit(
-                keys.isEmpty() ? input.plan() : new Plan.Sort(input.plan(), keys),
-                new Expression.Constant(SqlType.BIGINT, rowLimit),
-                new Expression.Constant(SqlType.BIGINT, null));
+        Plan firstRows = limitRows(keys.isEmpty() ? input.plan() : new Plan.Sort(input.plan(), keys), rowLimit);
         return exchanges.gatherRows(input.withPlan(firstRows), required);
+    }
+
+    static Plan limitRows(Plan input, long rowCount) {
+        return new Plan.Limit(
+                input,
+                new Expression.Constant(SqlType.BIGINT, rowCount),
+                new Expression.Constant(SqlType.BIGINT, null));
     }
 
     private static @Nullable Long findRowLimit(Plan.Limit limit) {
@@ -240,7 +247,7 @@ public final class PlanFragmenter {
     }
 
     /** Returns false if a LIMIT ends {@code plan} early on one node, whereas every task would run. */
-    private static boolean readsAllRows(Plan plan) {
+    static boolean readsAllRows(Plan plan) {
         return Plans.containsNode(
                 plan,
                 node -> node instanceof Plan.Sort

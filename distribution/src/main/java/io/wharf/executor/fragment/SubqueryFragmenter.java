@@ -136,8 +136,7 @@ final class SubqueryFragmenter {
         correlated.removeAll(local);
         Set<Symbol> inputs =
                 Sets.union(required, Expressions.getReferencedSymbols(Expressions.combineConjuncts(correlated)));
-        return Plans.addFilter(
-                alignQuery(Plans.addFilter(filter.input(), local), correlated, inputs), correlated);
+        return Plans.addFilter(alignQuery(Plans.addFilter(filter.input(), local), correlated, inputs), correlated);
     }
 
     private Plan alignQuery(Plan query, List<Expression> conjuncts, Set<Symbol> required) {

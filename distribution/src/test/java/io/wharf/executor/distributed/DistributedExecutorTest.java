@@ -9,6 +9,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
+import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
 import io.wharf.executor.PagedRows;
@@ -208,6 +209,15 @@ class DistributedExecutorTest {
     }
 
     @Test
+    void streamsResultThatIsTooLargeToStore() {
+        addHealthyWorkers(1);
+        try (RowStream rows =
+                startQuery("SELECT id, n FROM facts, generate_series(1, 100000000) n", new Cancellation())) {
+            assertThat(rows.readBatch()).isNotNull();
+        }
+    }
+
+    @Test
     void spillsExchangesThatExceedTheirMemory() {
         replaceGroup(10_000, LONG_TIMEOUT, LONG_TIMEOUT);
         addHealthyWorkers(2);
@@ -247,29 +257,30 @@ class DistributedExecutorTest {
 
     /** The result does not depend on the numbering, provided that all tasks read the same one. */
     @ParameterizedTest
-    @ValueSource(ints = {20, 35, 50, 58})
-    void keepsArbitraryChoicesConsistentAfterLoss(int runCountBeforeLoss) {
+    @ValueSource(ints = {5, 20, 30, 46})
+    void keepsArbitraryChoicesConsistentAfterLoss(int readerCountBeforeLoss) {
         RpcServer server = group.addWorker(TestGroup.GROUP_NAME, this::observeRun);
         addHealthyWorkers(1);
-        AtomicInteger runCount = new AtomicInteger();
+        AtomicInteger readerCount = new AtomicInteger();
         beforeRun = context -> {
-            int runIndex = runCount.incrementAndGet();
+            int runIndex = context.pagedInputs().isEmpty() ? 0 : readerCount.incrementAndGet();
             context.pagedInputs().replaceAll((_, rows) -> new RotatedPages(rows, runIndex));
-            if (runIndex == runCountBeforeLoss) {
+            if (runIndex == readerCountBeforeLoss) {
                 server.close();
             }
         };
         compareResults(
                 "WITH t AS (SELECT id, customer, row_number() OVER (PARTITION BY customer) AS n FROM facts) SELECT count(*) FROM t a FULL JOIN t b USING (id, n)");
-        assertThat(runCount).hasValueGreaterThan(runCountBeforeLoss);
+        assertThat(readerCount).hasValueGreaterThan(readerCountBeforeLoss);
         assertThat(hasRunSplit()).isTrue();
     }
 
     @Test
     void reportsTheErrorOfOneNode() {
         addHealthyWorkers(2);
-        assertThatThrownBy(() ->
-                        runQuery("SELECT sum(1 / (id - 60000)), sum(1 / (id - 60001)) FROM facts", new Cancellation()))
+        assertThatThrownBy(() -> startQuery(
+                                "SELECT sum(1 / (id - 60000)), sum(1 / (id - 60001)) FROM facts", new Cancellation())
+                        .readAllBatches())
                 .isInstanceOfSatisfying(
                         WharfException.class,
                         error -> assertThat(error.getSqlState()).isEqualTo(SqlState.DIVISION_BY_ZERO));
@@ -334,7 +345,8 @@ class DistributedExecutorTest {
             cancellation.cancel(reason);
             awaitCancellation(context, cancelled);
         });
-        assertThatThrownBy(() -> runQuery(AGGREGATE_SQL, cancellation)).isSameAs(reason);
+        assertThatThrownBy(() -> startQuery(AGGREGATE_SQL, cancellation).readAllBatches())
+                .isSameAs(reason);
         assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
     }
 
@@ -383,13 +395,13 @@ class DistributedExecutorTest {
                 .count();
     }
 
-    private void runQuery(String sql, Cancellation cancellation) {
+    private RowStream startQuery(String sql, Cancellation cancellation) {
         DatabaseSnapshot snapshot = database.getSnapshot();
-        coordinator
+        return coordinator
                 .get()
                 .prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), snapshot))
-                .execute(new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation))
-                .readAllBatches();
+                .execute(
+                        new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation));
     }
 
     private void compareResults(String sql) {

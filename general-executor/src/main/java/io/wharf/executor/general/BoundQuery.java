@@ -1,6 +1,5 @@
 package io.wharf.executor.general;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SessionContext;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** A plan with its parameters substituted, its input relations read and the segments of its scans selected. */
@@ -123,14 +123,20 @@ final class BoundQuery {
         Plans.forEachNode(plan, nodes::add);
         boolean isLarge = (rowCount >= LARGE_JOIN_ROW_COUNT && nodes.stream().anyMatch(Plan.Join.class::isInstance))
                 || (rowCount >= LARGE_FILTER_ROW_COUNT && nodes.stream().anyMatch(Plan.Filter.class::isInstance));
-        return !isLarge || ordersRows(); }
+        return !isLarge || ordersRows();
+    }
 
-boolean isVolatile() { return Plans.isVolatile(plan); }
+    boolean isVolatile() {
+        return Plans.isVolatile(plan);
+    }
 
-boolean ordersRows() { return Plans.containsNode(plan, node -> node instanceof Plan.Sort
-                                || node instanceof Plan.Limit
-                                || node instanceof Plan.Window
-                                || node instanceof Plan.DistinctOn);
+    boolean ordersRows() {
+        return Plans.containsNode(
+                plan,
+                node -> node instanceof Plan.Sort
+                        || node instanceof Plan.Limit
+                        || node instanceof Plan.Window
+                        || node instanceof Plan.DistinctOn);
     }
 
     List<Plan.TableScan> getScans() {

@@ -1,6 +1,5 @@
 package io.wharf.executor.general;
 
-import com.google.common.base.Ticker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.Cancellation;
@@ -44,16 +43,16 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     private static final long TIMER_PERIOD_MILLIS = 100;
     private static final int MAX_CONCURRENT_WARMED_FILES = 8;
 
-    
-/** A scan of fewer rows has too few row groups for several threads. */
-private static final long MIN_PARALLEL_ROW_COUNT = 400_000;
+    /** A scan of fewer rows has too few row groups for several threads. */
+    private static final long MIN_PARALLEL_ROW_COUNT = 400_000;
 
-private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
+    private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType.TEXT);
 
     private final DataFileCache fileCache;
     private final GeneralExecutorSettings settings;
     private final Lane lightLane;
-    private final Lane heavyLane; private final LaneRace races = new LaneRace(System::nanoTime);
+    private final Lane heavyLane;
+    private final LaneRace races = new LaneRace(System::nanoTime);
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("query-timer").daemon().factory());
     private final Future<?> interruptTask;
@@ -88,13 +87,17 @@ private static final List<SqlType> EXPLAIN_TYPES = List.of(SqlType.TEXT, SqlType
     }
 
     @Override
-    public PreparedQuery prepareQuery(Plan plan) { return createQuery(plan, false); }
+    public PreparedQuery prepareQuery(Plan plan) {
+        return createQuery(plan, false);
+    }
 
-/** Such a query is part of a large one, so it runs in the heavy lane, in any order, unless it is too small for several threads. */
-@Override
-public PreparedQuery prepareBulkQuery(Plan plan) { return createQuery(plan, true); }
+    /** Such a query is part of a large one, so it runs in the heavy lane, in any order, unless it is too small for several threads. */
+    @Override
+    public PreparedQuery prepareBulkQuery(Plan plan) {
+        return createQuery(plan, true);
+    }
 
-private PreparedQuery createQuery(Plan plan, boolean isBulk) {
+    private PreparedQuery createQuery(Plan plan, boolean isBulk) {
         ExactOutputs outputs = new ExactOutputs(plan);
         List<SqlType> types = outputs.getPlan().getOutputTypes();
         return new PreparedQuery() {
@@ -184,24 +187,33 @@ private PreparedQuery createQuery(Plan plan, boolean isBulk) {
     }
 
     private RowStream startRows(BoundQuery query, List<SqlType> types, boolean isBulk, Cancellation cancellation) {
-boolean isParallel = query.estimateScanCost() >= MIN_PARALLEL_ROW_COUNT;
-if (isParallel && isBulk) {
-return startInHeavyLane(query::printSql, types, query.ordersRows(), cancellation);
-} else if (isParallel && isLight(query) && settings.heavy().threadCount() > 2 && !lightLane.hasOpenResults() && !heavyLane.hasOpenResults() && races.isDue() && !query.isVolatile()) {
-return races.startQuery(cancellation, light -> tryLightLane(query::printSql, types, query.needsInputOrder(), light), heavy -> startOnIdleCores(query, types, heavy))
-.orElseGet(() -> startInHeavyLane(query::printSql, types, query.needsInputOrder(), cancellation));
-}
-return startQuery(query, "", types, cancellation);
-}
+        boolean isParallel = query.estimateScanCost() >= MIN_PARALLEL_ROW_COUNT;
+        if (isParallel && isBulk) {
+            return startInHeavyLane(query::printSql, types, query.ordersRows(), cancellation);
+        } else if (isParallel
+                && isLight(query)
+                && settings.heavy().threadCount() > 2
+                && !lightLane.hasOpenResults()
+                && !heavyLane.hasOpenResults()
+                && races.isDue()
+                && !query.isVolatile()) {
+            return races.startQuery(
+                            cancellation,
+                            light -> tryLightLane(query::printSql, types, query.needsInputOrder(), light),
+                            heavy -> startOnIdleCores(query, types, heavy))
+                    .orElseGet(() -> startInHeavyLane(query::printSql, types, query.needsInputOrder(), cancellation));
+        }
+        return startQuery(query, "", types, cancellation);
+    }
 
-private ResultStream startOnIdleCores(BoundQuery query, List<SqlType> types, Cancellation cancellation) {
-ResultStream result = new ResultStream(heavyLane, heavyLane.getAdmission(), fileCache, cancellation);
-result.forbidFetches();
-result.startQuery(query::printSql, types, query.needsInputOrder(), null);
-return result;
-}
+    private ResultStream startOnIdleCores(BoundQuery query, List<SqlType> types, Cancellation cancellation) {
+        ResultStream result = new ResultStream(heavyLane, heavyLane.getAdmission(), fileCache, cancellation);
+        result.forbidFetches();
+        result.startQuery(query::printSql, types, query.needsInputOrder(), null);
+        return result;
+    }
 
-private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
+    private RowStream startQuery(BoundQuery query, String prefix, List<SqlType> types, Cancellation cancellation) {
         Function<QueryResources, String> printer = resources -> prefix + query.printSql(resources);
         ResultStream result =
                 isLight(query) ? tryLightLane(printer, types, query.needsInputOrder(), cancellation) : null;

@@ -2,15 +2,16 @@ package io.wharf.executor.general;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.wharf.data.vector.RowStream;
 import io.wharf.common.SqlState;
-import java.util.function.LongSupplier;
 import io.wharf.common.WharfException;
+import io.wharf.data.vector.RowStream;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Starts a query in both lanes, and keeps the result that has rows first. The heavy lane uses only idle cores, so it wins if there are
  * some, and delays nothing otherwise. Thread-safe.
@@ -23,17 +24,25 @@ final class LaneRace {
     private long lastRaceNanos;
     private long backoffNanos;
 
-    LaneRace(LongSupplier nanoClock) { this.nanoClock = nanoClock; }
+    LaneRace(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
 
     /** Returns false for a time that doubles with each consecutive loss of the heavy lane. Without idle cores, its cancelled queries would accumulate. */
-    synchronized boolean isDue() { return backoffNanos == 0 || nanoClock.getAsLong() - lastRaceNanos >= backoffNanos; }
+    synchronized boolean isDue() {
+        return backoffNanos == 0 || nanoClock.getAsLong() - lastRaceNanos >= backoffNanos;
+    }
 
     /** Returns empty if {@code startLight} returns null and {@code startHeavy} fails. Only the errors of {@code startLight} are reported. */
-    Optional<RowStream> startQuery(Cancellation statement, Function<Cancellation, @Nullable RowStream> startLight, Function<Cancellation, RowStream> startHeavy) {
+    Optional<RowStream> startQuery(
+            Cancellation statement,
+            Function<Cancellation, @Nullable RowStream> startLight,
+            Function<Cancellation, RowStream> startHeavy) {
         Cancellation light = deriveCancellation(statement);
         Cancellation heavy = deriveCancellation(statement);
         CompletableFuture<RowStream> winner = new CompletableFuture<>();
-        CompletableFuture<Boolean> heavyWins = CompletableFuture.supplyAsync(() -> offerResult(winner, startHeavy.apply(heavy), light), Thread::startVirtualThread);
+        CompletableFuture<Boolean> heavyWins = CompletableFuture.supplyAsync(
+                () -> offerResult(winner, startHeavy.apply(heavy), light), Thread::startVirtualThread);
         try {
             Optional.ofNullable(startLight.apply(light)).ifPresent(rows -> offerResult(winner, rows, heavy));
         } catch (RuntimeException | Error failure) {
@@ -57,7 +66,11 @@ final class LaneRace {
     private static Cancellation deriveCancellation(Cancellation statement) {
         Cancellation derived = new Cancellation();
         var _ = statement.addListener(() -> {
-            try { statement.throwIfCancelled(); } catch (WharfException reason) { derived.cancel(reason); }
+            try {
+                statement.throwIfCancelled();
+            } catch (WharfException reason) {
+                derived.cancel(reason);
+            }
         });
         return derived;
     }
@@ -65,7 +78,11 @@ final class LaneRace {
     @CanIgnoreReturnValue
     private static boolean offerResult(CompletableFuture<RowStream> winner, RowStream rows, Cancellation opponent) {
         boolean isFirst = winner.complete(rows);
-        if (isFirst) { cancelLoser(opponent); } else { rows.close(); }
+        if (isFirst) {
+            cancelLoser(opponent);
+        } else {
+            rows.close();
+        }
         return isFirst;
     }
 

@@ -1,16 +1,17 @@
 package io.wharf.optimizer.pruning;
 
-import io.wharf.table.DataFile;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
-import io.wharf.optimizer.rewrite.InnerJoins;
-import java.util.List;
-import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.QueryProfile;
-import io.wharf.data.vector.RowStream;
-import io.wharf.data.TableDefinition;
+import io.wharf.optimizer.rewrite.InnerJoins;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
+import io.wharf.table.DataFile;
+import java.util.List;
+
 /** Adds {@link JoinKeyRanges} to each execution of a join that reads a table of at least {@code minRowCount} rows. */
 public record RuntimeFilterExecutor(QueryExecutor executor, long minRowCount) implements QueryExecutor {
     /** A scan of this many rows takes several times as long as the query for a range. */
@@ -24,22 +25,37 @@ public record RuntimeFilterExecutor(QueryExecutor executor, long minRowCount) im
         }
         return new PreparedQuery() {
             @Override
-            public RowStream execute(ExecutionContext context) { return addFilters(context).execute(context); }
+            public RowStream execute(ExecutionContext context) {
+                return addFilters(context).execute(context);
+            }
 
             @Override
-            public List<String> explainPlan(ExecutionContext context) { return unfiltered.explainPlan(context); }
+            public List<String> explainPlan(ExecutionContext context) {
+                return unfiltered.explainPlan(context);
+            }
 
             @Override
-            public QueryProfile profileRun(ExecutionContext context) { return addFilters(context).profileRun(context); }
+            public QueryProfile profileRun(ExecutionContext context) {
+                return addFilters(context).profileRun(context);
+            }
 
             private PreparedQuery addFilters(ExecutionContext context) {
-                boolean readsLargeTable = Plans.containsNode(plan, node -> node instanceof Plan.TableScan scan && context.snapshot().getTable(scan.table().id()).getRowCount() >= minRowCount);
-                Plan filtered = readsLargeTable ? new JoinKeyRanges(executor, context, minRowCount).addRanges(plan) : plan;
+                boolean readsLargeTable = Plans.containsNode(
+                        plan,
+                        node -> node instanceof Plan.TableScan scan
+                                && context.snapshot()
+                                                .getTable(scan.table().id())
+                                                .getRowCount()
+                                        >= minRowCount);
+                Plan filtered =
+                        readsLargeTable ? new JoinKeyRanges(executor, context, minRowCount).addRanges(plan) : plan;
                 return filtered.equals(plan) ? unfiltered : executor.prepareQuery(filtered);
             }
         };
     }
 
     @Override
-    public void warmFiles(TableDefinition table, List<DataFile> files) { executor.warmFiles(table, files); }
+    public void warmFiles(TableDefinition table, List<DataFile> files) {
+        executor.warmFiles(table, files);
+    }
 }

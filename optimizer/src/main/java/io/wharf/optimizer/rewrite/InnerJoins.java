@@ -1,17 +1,20 @@
 package io.wharf.optimizer.rewrite;
 
-import java.util.ArrayList;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
-import java.util.List;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The relations of a tree of inner joins, and the conjuncts of its joins and filters in their order of evaluation. */
 public record InnerJoins(List<Plan> relations, List<Expression> conjuncts) {
     /** Returns whether {@code plan} is an inner join whose inputs may be reordered, or a filter of one. */
     public static boolean isJoinTree(Plan plan) {
         return (plan instanceof Plan.Filter filter ? filter.input() : plan) instanceof Plan.Join join
-                && join.kind() == Plan.JoinKind.INNER && !join.lateral() && !join.ordered();
+                && join.kind() == Plan.JoinKind.INNER
+                && !join.lateral()
+                && !join.ordered();
     }
 
     public static InnerJoins flattenTree(Plan tree) {
@@ -23,7 +26,8 @@ public record InnerJoins(List<Plan> relations, List<Expression> conjuncts) {
     private void addNode(Plan node) {
         if (isJoinTree(node)) {
             Plans.getInputs(node).forEach(this::addNode);
-            conjuncts.addAll(Expressions.splitConjuncts(Plans.getExpressions(node).getFirst()));
+            conjuncts.addAll(
+                    Expressions.splitConjuncts(Plans.getExpressions(node).getFirst()));
         } else {
             relations.add(node);
         }

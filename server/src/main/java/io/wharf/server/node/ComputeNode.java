@@ -1,6 +1,5 @@
 package io.wharf.server.node;
 
-import io.wharf.optimizer.pruning.RuntimeFilterExecutor;
 import com.google.common.collect.Comparators;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -41,6 +40,7 @@ import io.wharf.executor.local.LocalExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.maintenance.MaintenanceService;
+import io.wharf.optimizer.pruning.RuntimeFilterExecutor;
 import io.wharf.pgwire.ProtocolOptions;
 import io.wharf.pgwire.ProtocolServer;
 import io.wharf.server.config.Configuration;
@@ -157,7 +157,8 @@ public record ComputeNode(
                 address,
                 configuration.compute().distributedScanRows(),
                 directory.resolve("spill")));
-        LocalExecutor localExecutor = runtime.addService(new LocalExecutor(new RuntimeFilterExecutor(scans.getExecutor(), RuntimeFilterExecutor.DEFAULT_MIN_ROW_COUNT),
+        LocalExecutor localExecutor = runtime.addService(new LocalExecutor(
+                new RuntimeFilterExecutor(scans.getExecutor(), RuntimeFilterExecutor.DEFAULT_MIN_ROW_COUNT),
                 tableStorage.getFileCache(),
                 ColumnCache.Settings.createDefault(
                         cacheDirectory.resolve("columns"),

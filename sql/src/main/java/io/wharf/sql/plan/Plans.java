@@ -265,7 +265,7 @@ public final class Plans {
         return plan.outputs().equals(outputs) ? plan : new Plan.Project(plan, passSymbols(outputs));
     }
 
-        /** Returns the rows of {@code input} that satisfy {@code conjuncts}, which follow any that it already has. */
+    /** Returns the rows of {@code input} that satisfy {@code conjuncts}, which follow any that it already has. */
     public static Plan addFilter(Plan input, List<Expression> conjuncts) {
         if (conjuncts.isEmpty()) {
             return input;
@@ -276,7 +276,7 @@ public final class Plans {
                 : new Plan.Filter(input, condition);
     }
 
-/** Returns the rows of {@code plan} under the symbols {@code outputs}. */
+    /** Returns the rows of {@code plan} under the symbols {@code outputs}. */
     public static Plan renameOutputs(Plan plan, List<Symbol> outputs) {
         return new Plan.Project(
                 plan,
