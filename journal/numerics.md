@@ -60,3 +60,10 @@ digits. Grouping and joining on such a numeric now use a struct key; that cost h
 - The scale was one byte. A recursive loan schedule gains 20 digits a month, so it is a `SMALLINT` now.
 - `read_parquet` on several files takes the first file's struct, and silently drops a field that only later files have.
   So descriptors record a layout version, and a scan groups files by it.
+
+## More than 18 integer digits
+
+A plain `numeric` could not hold every `bigint`. A fourth field would change the file layout and widen every key, and another split of the 38 digits only moves
+the limit. Instead `value` saturates, and `excess` holds an order-preserving code of the whole number. Files, keys, comparisons and sorting are unchanged.
+Casts into the struct call Java for such rows. `sum` concatenates their codes and adds them in Java, and sums large integer parts separately, so a total no
+longer overflows. The least `numeric(38, 20)` is now encoded too, because no text sorts before the empty one.

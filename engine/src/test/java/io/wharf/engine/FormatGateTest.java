@@ -40,6 +40,7 @@ class FormatGateTest {
                         "CREATE DOMAIN amount int",
                         "CREATE FUNCTION f() RETURNS int RETURN 1",
                         "CREATE TABLE g (a int GENERATED ALWAYS AS (1) STORED)",
+                        "CREATE TABLE n AS SELECT 1e18::numeric / 1",
                         "CREATE ROLE auditor BYPASSRLS")) {
                     assertThat(session.expectError(sql, "55000")).hasMessageContaining("finalize-upgrade");
                 }

@@ -3,6 +3,7 @@ package io.wharf.executor.printer;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.DateTimes;
+import io.wharf.data.LargeNumerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /** Prints comparisons. Numerics stay native wherever that is exact, so that filters reach the scans. */
 final class ComparisonPrinter {
@@ -73,6 +73,7 @@ final class ComparisonPrinter {
                 && constant.value() != null
                 && CastFunctions.isExactNumber(constant.type())
                 && !exceedsKeyRange(constant.type())
+                && !LargeNumerics.containsLarge(constant.value())
                 && constant.type().scale() <= NumericTypes.MAX_STATIC_SCALE) {
             return template.formatted(expressions.printExpression(column), expressions.printExpression(constant));
         }
@@ -187,15 +188,7 @@ final class ComparisonPrinter {
                                     : expressions.printExpression(operand))
                     .toList();
         }
-        boolean clampsOperand = narrowed.stream()
-                        .filter(operand -> exceedsKeyRange(operand.type()))
-                        .count()
-                == 1;
-        return IntStream.range(0, operands.size())
-                .mapToObj(index ->
-                        clampsOperand && exceedsKeyRange(narrowed.get(index).type())
-                                ? Lowering.clampNumeric(narrowed.get(index))
-                                : operands.get(index))
+        return operands.stream()
                 .map(operand -> operand.type().equals(keyType)
                         ? operand
                         : new Expression.Cast(keyType, operand, CastContext.IMPLICIT))
@@ -235,7 +228,7 @@ final class ComparisonPrinter {
                         expressions.printExpression(number));
     }
 
-    /** Returns whether {@code type} has more integer digits than DuckDB's form of an unconstrained numeric. */
+    /** Returns whether {@code type} has more integer digits than the field {@code value} of an unconstrained numeric. */
     static boolean exceedsKeyRange(SqlType type) {
         return CastFunctions.isExactNumber(type)
                 && NumericTypes.countIntegerDigits(NumericTypes.findExactType(type))

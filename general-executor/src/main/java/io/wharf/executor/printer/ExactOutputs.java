@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the unconstrained numerics that a query computes for its result out of DuckDB as text, because DuckDB's form
- * of them has only 18 integer digits.
+ * of them has a limited number of digits.
  */
 public final class ExactOutputs {
     private final Plan plan;

@@ -2,9 +2,9 @@ package io.wharf.executor.printer;
 
 import io.wharf.data.CastContext;
 import io.wharf.data.Casts;
+import io.wharf.data.LargeNumerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.optimizer.placement.ErrorCapture;
 import io.wharf.optimizer.rewrite.ExposedSymbols;
 import io.wharf.sql.function.NumericTypes;
@@ -175,11 +175,11 @@ record GuardedConditions(ExposedSymbols exposure) {
             case BIGINT -> Long.toString(usesGreatest ? Long.MAX_VALUE : Long.MIN_VALUE);
             case REAL, DOUBLE -> usesGreatest ? "NaN" : "-Infinity";
             case DATE, TIMESTAMP, TIMESTAMPTZ -> usesGreatest ? "infinity" : "-infinity";
-            case NUMERIC -> {
-                SqlType storedType =
-                        NumericTypes.isUnconstrained(type) ? DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE : type;
-                yield (usesGreatest ? "" : "-") + "9".repeat(storedType.precision()) + "e" + -storedType.scale();
-            }
+            case NUMERIC ->
+                (usesGreatest ? "" : "-")
+                        + (NumericTypes.isUnconstrained(type)
+                                ? "9".repeat(LargeNumerics.MAX_INTEGER_DIGITS)
+                                : "9".repeat(type.precision()) + "e" + -type.scale());
             default -> null;
         };
         // Arithmetic on numerics overflows only beyond 38 digits, which does not repay a second evaluation for each

@@ -4,9 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.Values;
-import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.sql.function.FunctionCatalog;
-import io.wharf.sql.function.NumericTypes;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -93,23 +91,6 @@ final class Lowering {
                             "more than one row returned by a subquery used as an expression");
                 });
         return new Expression.Call(function, List.of(rowCount));
-    }
-
-    /** Converts an exact {@code number} to an unconstrained numeric for a comparison, saturating where it is out of range. */
-    static Expression clampNumeric(Expression number) {
-        int integerDigits = NumericTypes.countIntegerDigits(DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE);
-        String limit = "1" + "0".repeat(integerDigits);
-        String maxValue = "9".repeat(integerDigits) + "." + "9".repeat(NumericTypes.MAX_STATIC_SCALE);
-        // The excess 'a' sorts after all digits.
-        String template = """
-                CASE WHEN {0} >= %1$s THEN struct_pack(value := %2$s, excess := 'a', scale := 0) \
-                WHEN {0} <= -%1$s THEN struct_pack(value := -%2$s, excess := '', scale := 0) \
-                WHEN {0} IS NOT NULL THEN struct_pack(value := %3$s, excess := '', scale := 0) END""".formatted(
-                        limit, maxValue, ConstantPrinter.printCast("{0}", DuckDbTypes.UNCONSTRAINED_NUMERIC_VALUE));
-        return new Expression.Call(
-                new ScalarFunction(
-                        "clamp", List.of(number.type()), SqlType.NUMERIC, Volatility.IMMUTABLE, true, template, null),
-                List.of(number));
     }
 
     /** Returns {@code key} shifted by {@code offset} in the session's time zone. */

@@ -2,6 +2,7 @@ package io.wharf.sql.function;
 
 import io.wharf.data.CastContext;
 import io.wharf.data.Casts;
+import io.wharf.data.LargeNumerics;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
@@ -62,7 +63,9 @@ public final class CastFunctions {
         }
         if (NumericTypes.isUnconstrained(from)) {
             return isExactNumber(to)
-                    ? Definition.guardTemplate("struct_extract({0}, 'value')", "struct_extract({0}, 'excess') <> ''")
+                    ? Definition.guardTemplate(
+                            "CAST(struct_extract({0}, 'value') AS %s)".formatted(to),
+                            "struct_extract({0}, 'excess') <> ''")
                     : null;
         }
         return switch (to.kind()) {
@@ -86,9 +89,17 @@ public final class CastFunctions {
             return NATIVE_CAST;
         }
         int scale = Math.max(from.scale(), 0);
-        return scale > NumericTypes.MAX_STATIC_SCALE
-                ? null
-                : "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := {0}, excess := '', scale := " + scale + ") END";
+        if (scale > NumericTypes.MAX_STATIC_SCALE) {
+            return null;
+        }
+        String template =
+                "CASE WHEN {0} IS NOT NULL THEN struct_pack(value := CAST({0} AS DECIMAL(38,20)), excess := '', scale := "
+                        + scale + "::SMALLINT) END";
+        return NumericTypes.countIntegerDigits(NumericTypes.findExactType(from))
+                        < SqlType.MAX_NUMERIC_PRECISION - NumericTypes.MAX_STATIC_SCALE
+                ? template
+                : Definition.guardTemplate(
+                        template, "{0} NOT BETWEEN -%1$d AND %1$d".formatted(LargeNumerics.LIMIT.longValue()));
     }
 
     private static @Nullable String findDoubleTemplate(SqlType from) {

@@ -1,7 +1,9 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.Splitter;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.LargeNumerics;
 import io.wharf.data.Numerics;
 import io.wharf.data.SqlType;
 import io.wharf.sql.function.AggregateForm.Part;
@@ -19,13 +21,28 @@ final class NumericSums {
     private static final String EXCESS = "struct_extract({0}, 'excess')";
     private static final SqlType LIMB_TYPE = SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, LIMB_DIGITS);
 
+    private static final String VALUE = "struct_extract({0}, 'value')";
+
+    /** The integer parts of other values are summed separately, which also leaves room for 10^10 rows. */
+    private static final String IS_SMALL = VALUE + " BETWEEN -100000000 AND 100000000";
+
+    private static final String IS_CODE = "starts_with(%1$s, 'p') OR starts_with(%1$s, '-')".formatted(EXCESS);
     private static final List<Part> FIELD_SUMS = List.of(
             new Part(
-                    "sum(struct_extract({0}, 'value'))",
+                    "sum(CASE WHEN %1$s THEN %2$s WHEN %3$s THEN 0 ELSE %2$s - CAST(trunc(%2$s) AS DECIMAL(38,20)) END)"
+                            .formatted(IS_SMALL, VALUE, IS_CODE),
                     SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, NumericTypes.MAX_STATIC_SCALE)),
             createLimbSum(0),
             createLimbSum(1),
-            new Part("max(struct_extract({0}, 'scale'))", SqlType.INTEGER));
+            new Part("max(struct_extract({0}, 'scale'))", SqlType.INTEGER),
+            new Part(
+                    "sum(CASE WHEN %s THEN 0 WHEN %s THEN 0 ELSE CAST(trunc(%s) AS BIGINT) END)"
+                            .formatted(IS_SMALL, IS_CODE, VALUE),
+                    SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0)),
+            new Part(
+                    "string_agg(CASE WHEN %1$s = '' THEN '' WHEN %2$s THEN %1$s || ',' ELSE '' END, '')"
+                            .formatted(EXCESS, IS_CODE),
+                    SqlType.TEXT));
 
     private NumericSums() {}
 
@@ -57,8 +74,8 @@ final class NumericSums {
     private static Part createLimbSum(int limbIndex) {
         int start = limbIndex * LIMB_DIGITS;
         return new Part(
-                "sum(CASE WHEN strlen(%1$s) <= %2$d THEN 0 ELSE CAST('0.' || substr(%1$s, %2$d + 1, %3$d) AS DECIMAL(38,%3$d)) END)"
-                        .formatted(EXCESS, start, LIMB_DIGITS),
+                "sum(CASE WHEN strlen(%1$s) <= %2$d THEN 0 WHEN %4$s THEN 0 ELSE CAST('0.' || substr(%1$s, %2$d + 1, %3$d) AS DECIMAL(38,%3$d)) END)"
+                        .formatted(EXCESS, start, LIMB_DIGITS, IS_CODE),
                 LIMB_TYPE);
     }
 
@@ -81,7 +98,10 @@ final class NumericSums {
                             "cannot sum numerics with %d fractional digits; the limit is %d".formatted(scale, maxScale))
                     .withHint("Round the argument.");
         }
-        BigDecimal sum = call.getDecimal(start);
+        BigDecimal sum = call.getDecimal(start).add(call.getDecimal(start + 4));
+        for (String code : Splitter.on(',').omitEmptyStrings().split(call.getText(start + 5))) {
+            sum = sum.add(LargeNumerics.decodeNumeric(code));
+        }
         if (scale > NumericTypes.MAX_STATIC_SCALE) {
             BigDecimal excess =
                     call.getDecimal(start + 1).add(call.getDecimal(start + 2).movePointLeft(LIMB_DIGITS));

@@ -4,6 +4,8 @@ import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.InternalChars;
+import io.wharf.data.LargeNumerics;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -23,6 +25,7 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -50,6 +53,15 @@ final class ConstraintChecks {
 
     /** Throws 55000 if a release that {@code format} admits would misread a value of {@code rows}. */
     static void checkClusterFormat(RowBatch rows, ClusterFormat format) {
+        if (!format.allowsFeature(FormatFeature.LARGE_NUMERICS)
+                && rows.columns().stream()
+                        .filter(column -> SqlType.NUMERIC.equals(
+                                Objects.requireNonNullElse(column.getType().elementType(), column.getType())))
+                        .anyMatch(column -> IntStream.range(0, rows.rowCount())
+                                .mapToObj(column::getValue)
+                                .anyMatch(LargeNumerics::containsLarge))) {
+            format.requireFeature(FormatFeature.LARGE_NUMERICS);
+        }
         if (!format.allowsFeature(FormatFeature.NON_ASCII_INTERNAL_CHARS)
                 && rows.columns().stream()
                         .filter(column -> InternalChars.isBaseTypeOf(column.getType()))
