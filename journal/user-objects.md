@@ -11,3 +11,6 @@ JSON, arrays, Parquet, `AS OF`) would need the catalog. Data files encode repeat
 no files, and that `RENAME VALUE` would rewrite tables, so it is refused while the type is in use.
 
 **Functions are inlined.** There is no call stack at run time. The calls whose meaning inlining would change are refused.
+
+**A materialized view is a table with a query.** A table and a hidden view would need no new field, but owners, renames and drops would have to keep both in step.
+`REFRESH` is the rewrite that `ALTER COLUMN TYPE` uses.

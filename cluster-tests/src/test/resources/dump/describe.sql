@@ -30,6 +30,8 @@ TABLE sales.named_customers ORDER BY 1;
 TABLE carrier_lines;
 TABLE distinct_carriers;
 TABLE parcels ORDER BY stage;
+TABLE last_stage;
+SELECT matviewname, ispopulated FROM pg_matviews ORDER BY 1;
 TABLE sent_parcels ORDER BY stage;
 SELECT * FROM list_parcels('sent') ORDER BY 1;
 

@@ -106,3 +106,8 @@ CREATE FUNCTION list_parcels(minimum sales.stage) RETURNS TABLE (id int, weight 
 COMMENT ON FUNCTION list_parcels IS 'From a stage on';
 CREATE VIEW sent_parcels AS SELECT id, stage, compute_postage(weight, 3) AS express FROM parcels WHERE stage > 'packed';
 INSERT INTO parcels VALUES (1, 'delivered', '{packed,sent}', 2.5), (2, DEFAULT, NULL, DEFAULT), (3, 'sent', '{}', 4);
+CREATE MATERIALIZED VIEW stage_counts AS SELECT stage, count(*) FROM sent_parcels GROUP BY stage;
+CREATE UNIQUE INDEX ON stage_counts (stage);
+CREATE MATERIALIZED VIEW last_stage AS SELECT max(stage) FROM stage_counts;
+CREATE MATERIALIZED VIEW unpopulated AS SELECT 1 AS one WITH NO DATA;
+ALTER MATERIALIZED VIEW unpopulated OWNER TO dump_owner;

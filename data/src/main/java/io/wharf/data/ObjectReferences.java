@@ -64,7 +64,7 @@ public final class ObjectReferences {
 
     /** Returns the SQL texts, stored values and labels of {@code relation}. */
     public static Stream<String> streamTexts(RelationDefinition relation) {
-        Stream<String> texts = switch (relation) {
+        Stream<String> texts = switch (relation.describeAsView()) {
             case SequenceDefinition _ -> Stream.empty();
             case ViewDefinition view -> Stream.of(view.querySql());
             case FunctionDefinition function -> Stream.of(function.bodySql());

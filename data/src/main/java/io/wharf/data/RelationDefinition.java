@@ -23,4 +23,7 @@ public sealed interface RelationDefinition permits TableDefinition, ViewDefiniti
     RelationDefinition withComments(Map<Integer, String> newComments);
 
     RelationDefinition withName(String newSchemaName, String newName);
+
+/** Returns the ordinary view with the id and query of a materialized view. Any other relation returns itself. */
+default RelationDefinition describeAsView() { return this; }
 }

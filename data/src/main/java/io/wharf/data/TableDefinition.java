@@ -29,8 +29,11 @@ public record TableDefinition(
         @Nullable String keyName,
         List<IndexDefinition> indexes,
         Map<Integer, String> comments,
-        List<ForeignKey> foreignKeys)
-        implements RelationDefinition {
+        List<ForeignKey> foreignKeys, @Nullable Materialization materialization) implements RelationDefinition {
+public TableDefinition(long id, String schemaName, String name, List<ColumnDefinition> columns, List<Integer> primaryKey, int nextColumnId, List<CheckConstraint> checks, List<Identity> identities, @Nullable String keyName, List<IndexDefinition> indexes, Map<Integer, String> comments, List<ForeignKey> foreignKeys) {
+this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities, keyName, indexes, comments, foreignKeys, null); }
+
+
     public TableDefinition(
             long id,
             String schemaName,
@@ -140,7 +143,7 @@ public record TableDefinition(
                 keyName,
                 indexes,
                 newComments,
-                foreignKeys);
+                foreignKeys, materialization);
     }
 
     public TableDefinition withIdentities(List<Identity> newIdentities) {
@@ -156,7 +159,7 @@ public record TableDefinition(
                 keyName,
                 indexes,
                 comments,
-                foreignKeys);
+                foreignKeys, materialization);
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
@@ -172,7 +175,7 @@ public record TableDefinition(
                 keyName,
                 newIndexes,
                 comments,
-                foreignKeys);
+                foreignKeys, materialization);
     }
 
     public TableDefinition withForeignKeys(List<ForeignKey> newKeys) {
@@ -188,7 +191,7 @@ public record TableDefinition(
                 keyName,
                 indexes,
                 comments,
-                newKeys);
+                newKeys, materialization);
     }
 
     public TableDefinition withId(long newId) {
@@ -204,7 +207,7 @@ public record TableDefinition(
                 keyName,
                 indexes,
                 comments,
-                foreignKeys);
+                foreignKeys, materialization);
     }
 
     /** The primary key keeps its name. */
@@ -222,7 +225,7 @@ public record TableDefinition(
                 primaryKey.isEmpty() ? null : getPrimaryKeyName(),
                 indexes,
                 comments,
-                foreignKeys);
+                foreignKeys, materialization);
     }
 
     /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads, and of the generated ones. */
@@ -234,4 +237,9 @@ public record TableDefinition(
         columns.stream().filter(column -> column.generation() != null).forEach(column -> columnIds.set(column.id()));
         return columnIds;
     }
+
+public TableDefinition withMaterialization(Materialization newMaterialization) { return new TableDefinition(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities, keyName, indexes, comments, foreignKeys, newMaterialization); }
+
+@Override
+public RelationDefinition describeAsView() { return materialization == null ? this : new ViewDefinition(id, schemaName, name, columns, materialization.querySql(), materialization.dependencies()); }
 }

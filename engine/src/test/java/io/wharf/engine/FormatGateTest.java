@@ -37,7 +37,7 @@ class FormatGateTest {
                         "CREATE VIEW v WITH (security_invoker) AS TABLE t",
                         "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree)",
                         "CREATE TYPE mood AS ENUM ()",
-                        "CREATE DOMAIN amount int",
+                        "CREATE DOMAIN amount int", "CREATE MATERIALIZED VIEW m AS SELECT 1",
                         "CREATE FUNCTION f() RETURNS int RETURN 1",
                         "CREATE TABLE g (a int GENERATED ALWAYS AS (1) STORED)",
                         "CREATE TABLE n AS SELECT 1e18::numeric / 1",

@@ -277,7 +277,7 @@ final class AccessEditPlanner {
         for (boolean extended = edit.cascade(); extended; ) {
             extended = relationIds.addAll(catalog.getRelations().stream()
                     .filter(relation -> schemaNames.contains(relation.schemaName())
-                            || (relation instanceof ViewDefinition view
+                            || (relation.describeAsView() instanceof ViewDefinition view
                                     && view.dependencyIds().stream().anyMatch(relationIds::contains)))
                     .map(RelationDefinition::id)
                     .toList());
@@ -336,7 +336,7 @@ final class AccessEditPlanner {
                         GrantEditor.createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
         checker.requireSchemaUsage(relation);
         if ((kind == SchemaSyntax.ObjectKind.TABLE && relation instanceof UserObject)
-                || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
+                || (kind == SchemaSyntax.ObjectKind.MATERIALIZED_VIEW && !(relation instanceof TableDefinition table && table.materialization() != null)) || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
                 || (kind == SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,

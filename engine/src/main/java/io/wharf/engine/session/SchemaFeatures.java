@@ -39,7 +39,7 @@ final class SchemaFeatures {
         if (relation instanceof TableDefinition table && !table.foreignKeys().isEmpty()) {
             features.add(FormatFeature.FOREIGN_KEYS);
         }
-        if (relation instanceof UserObject
+        if (relation instanceof UserObject || (relation instanceof TableDefinition table && table.materialization() != null)
                 || relation.columns().stream().anyMatch(column -> column.generation() != null)) {
             features.add(FormatFeature.USER_OBJECTS);
         }

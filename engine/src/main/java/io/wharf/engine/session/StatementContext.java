@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.data.RelationDefinition;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import io.wharf.commit.Database;
@@ -320,7 +321,7 @@ final class StatementContext implements SessionContext {
     @Override
     public @Nullable String findViewText(long oid) {
         BindEnvironment environment = createEnvironment(Objects.requireNonNull(lastCatalog));
-        return RelationIndex.of(environment.catalog()).findByOid(oid).orElse(null) instanceof ViewDefinition view
+        return RelationIndex.of(environment.catalog()).findByOid(oid).map(RelationDefinition::describeAsView).orElse(null) instanceof ViewDefinition view
                 ? createObjectNames().expandReferences(ViewTexts.formatQuery(view, environment))
                 : null;
     }

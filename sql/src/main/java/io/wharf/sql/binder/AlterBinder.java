@@ -133,7 +133,7 @@ final class AlterBinder {
     }
 
     private TableDefinition alterColumns(RelationDefinition relation, List<SchemaSyntax.Alteration> alterations) {
-        if (!(relation instanceof TableDefinition table)) {
+        if (!(relation instanceof TableDefinition table) || table.materialization() != null) {
             throw WharfException.createUnsupported("altering the columns of a view or sequence");
         }
         TableBuilder builder = new TableBuilder(context, table);
@@ -312,7 +312,7 @@ final class AlterBinder {
 
     private List<RelationDefinition> listViewsUsingColumn(TableDefinition table, int columnId) {
         return catalog.getRelations().stream()
-                .filter(relation -> relation instanceof ViewDefinition view
+                .filter(relation -> relation.describeAsView() instanceof ViewDefinition view
                         && view.dependencies().stream()
                                 .anyMatch(dependency -> dependency.relationId() == table.id()
                                         && dependency.columns().stream()

@@ -258,7 +258,7 @@ final class BindContext {
     /** Returns the views that are valid only while the table {@code tableId} has its primary key. */
     List<RelationDefinition> listViewsUsingPrimaryKey(long tableId) {
         return environment.catalog().getRelations().stream()
-                .filter(relation -> relation instanceof ViewDefinition view
+                .filter(relation -> relation.describeAsView() instanceof ViewDefinition view
                         && view.dependencyIds().contains(tableId)
                         && dependsOnPrimaryKey(view, tableId))
                 .toList();
@@ -284,7 +284,9 @@ final class BindContext {
         }
     }
 
-    /** Returns the table id of each scan so far, with repeats. */
+    List<Plan.TableScan> getScans() { return scans; }
+
+/** Returns the table id of each scan so far, with repeats. */
     List<Long> getScannedTableIds() {
         return scannedTableIds;
     }

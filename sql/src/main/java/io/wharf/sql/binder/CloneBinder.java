@@ -55,11 +55,10 @@ final class CloneBinder {
 
     Command bindRestore(SchemaSyntax.RestoreTable restore) {
         PastTable source = resolvePastTable(restore.source(), RESTORE_TAG);
-        TableDefinition past = source.definition();
-        RelationDefinition current =
+        TableDefinition past = source.definition(); DropBinder.checkKind(past, SchemaSyntax.ObjectKind.TABLE); RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
         if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, source))) {
-            checkNotShadowed(restore.source().name(), table);
+            DropBinder.checkKind(table, SchemaSyntax.ObjectKind.TABLE); checkNotShadowed(restore.source().name(), table);
             checkViews(past, table);
             List<SchemaChange> changes = new ArrayList<>(List.of(
                     new SchemaChange.TruncateTable(table.id()),
@@ -189,7 +188,7 @@ final class CloneBinder {
     private TableDefinition resolveCurrentTable(TableSyntax.NamedTable syntax) {
         RelationDefinition relation = context.getRelations().resolveScanned(syntax.name());
         RelationResolver.checkUserSchema(relation.schemaName());
-        DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+        DropBinder.checkHasRows(relation);
         new TablePolicies(context, (TableDefinition) relation).requireAllRows("CLONE");
         // SERIALIZABLE validates the source like any table that the statement reads.
         context.getScannedTableIds().add(relation.id());
@@ -243,7 +242,7 @@ final class CloneBinder {
                 .map(ColumnDefinition::id)
                 .collect(Collectors.toSet());
         for (RelationDefinition relation : catalog.getRelations()) {
-            if (relation instanceof ViewDefinition view) {
+            if (relation.describeAsView() instanceof ViewDefinition view) {
                 view.dependencies().stream()
                         .filter(dependency -> dependency.relationId() == current.id())
                         .flatMap(dependency -> dependency.columns().stream())

@@ -260,7 +260,7 @@ final class CreateBinder {
         return builder.build();
     }
 
-    Command bindCreateTableAs(SchemaSyntax.CreateTableAs create) {
+    Command bindCreateTableAs(SchemaSyntax.CreateTableAs create, UnaryOperator<TableDefinition> completeDefinition) {
         BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
         Plan plan = query.toPlan(context);
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);
@@ -268,14 +268,14 @@ final class CreateBinder {
             throw WharfException.createUnsupported("a table column of type int2vector or oidvector")
                     .withHint("Cast the value to text.");
         }
-        TableDefinition table = defineColumns(
+        TableDefinition table = completeDefinition.apply(defineColumns(
                 create.relation(),
                 create.columnNames(),
                 query.names(),
                 plan,
-                DeclaredTypes.createForResult(context, plan));
+                DeclaredTypes.createForResult(context, plan)));
         Command.ChangeSchema change =
-                createRelation("CREATE TABLE AS", table, create.relation().ifNotExists());
+                createRelation(table.materialization() == null ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW", table, create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();
         return new Command.CreateTableAs(
                 change,

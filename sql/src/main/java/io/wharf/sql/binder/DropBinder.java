@@ -37,14 +37,14 @@ final class DropBinder {
     }
 
     static String describeRelation(RelationDefinition relation) {
-        return getKind(relation).name().toLowerCase(Locale.ROOT) + " "
+        return getKind(relation).toString().toLowerCase(Locale.ROOT) + " "
                 + Keywords.quoteIdentifier(
                         relation instanceof FunctionDefinition function ? function.functionName() : relation.name());
     }
 
     static ObjectKind getKind(RelationDefinition relation) {
         return switch (relation) {
-            case TableDefinition _ -> ObjectKind.TABLE;
+            case TableDefinition table -> table.materialization() == null ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
             case ViewDefinition _ -> ObjectKind.VIEW;
             case SequenceDefinition _ -> ObjectKind.SEQUENCE;
             case TypeDefinition type -> type.base() == null ? ObjectKind.TYPE : ObjectKind.DOMAIN;
@@ -52,11 +52,14 @@ final class DropBinder {
         };
     }
 
-    static void checkKind(RelationDefinition relation, ObjectKind kind) {
+    /** Accepts a table or a materialized view. */
+static void checkHasRows(RelationDefinition relation) { checkKind(relation, relation instanceof TableDefinition ? getKind(relation) : ObjectKind.TABLE); }
+
+static void checkKind(RelationDefinition relation, ObjectKind kind) {
         if (getKind(relation) != kind) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,
-                    "\"" + relation.name() + "\" is not a " + kind.name().toLowerCase(Locale.ROOT));
+                    "\"" + relation.name() + "\" is not a " + kind.toString().toLowerCase(Locale.ROOT));
         }
         RelationResolver.checkUserSchema(relation.schemaName());
     }
@@ -109,7 +112,7 @@ final class DropBinder {
     }
 
     private void reportMissing(SchemaSyntax.Drop drop, SqlState sqlState, String name) {
-        String message = drop.kind().name().toLowerCase(Locale.ROOT) + " \"" + name + "\" does not exist";
+        String message = drop.kind().toString().toLowerCase(Locale.ROOT) + " \"" + name + "\" does not exist";
         if (!drop.ifExists()) {
             throw new WharfException(sqlState, message);
         }
@@ -190,9 +193,8 @@ final class DropBinder {
 
     private static boolean dependsOn(RelationDefinition relation, RelationDefinition source) {
         return source instanceof UserObject
-                ? !(relation instanceof TableDefinition)
-                        && ObjectReferences.listIds(relation).contains(source.id())
-                : relation instanceof ViewDefinition view
+                ? getKind(relation) != ObjectKind.TABLE && ObjectReferences.listIds(relation).contains(source.id())
+                : relation.describeAsView() instanceof ViewDefinition view
                         && view.dependencyIds().contains(source.id());
     }
 }

@@ -62,7 +62,7 @@ final class IndexBinder {
 
     Command bindCreate(SchemaSyntax.CreateIndex create) {
         RelationDefinition relation = context.getRelations().resolveRelation(create.tableName());
-        DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+        DropBinder.checkHasRows(relation);
         TableDefinition table = (TableDefinition) relation;
         IndexDefinition index = defineIndex(table, create);
         if (create.name() == null) {
@@ -204,7 +204,7 @@ final class IndexBinder {
             return findTable(name, false, SqlState.UNDEFINED_TABLE).stream().toList();
         } else if (name != null && command.target() == Command.Reindex.Target.TABLE) {
             RelationDefinition relation = context.getRelations().resolveRelation(name);
-            DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
+            DropBinder.checkHasRows(relation);
             return catalog.findRelation(relation.id()).map(TableDefinition.class::cast).stream()
                     .toList();
         }

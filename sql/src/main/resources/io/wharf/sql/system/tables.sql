@@ -135,7 +135,6 @@ CREATE TABLE pg_extension (
     oid oid, extname name, extowner oid, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[],
     extcondition text[]);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int, inhdetachpending bool);
-CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, definition text);
 CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcintype oid, opcdefault bool, opcowner oid);
 CREATE TABLE pg_partitioned_table (partrelid oid, partstrat "char", partnatts smallint, partattrs smallint[], partclass oid[]);
 CREATE TABLE pg_policy (

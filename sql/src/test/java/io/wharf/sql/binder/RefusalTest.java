@@ -46,7 +46,6 @@ class RefusalTest {
             CREATE TABLE u (a text COLLATE "en_US") | en_US
             CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning
             CREATE TEMP TABLE u (a int) ON COMMIT DELETE ROWS | ON COMMIT
-            CREATE MATERIALIZED VIEW m AS SELECT 1 | MATERIALIZED VIEW
             CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf
             CREATE DATABASE d IS_TEMPLATE true | IS_TEMPLATE true

@@ -1,5 +1,8 @@
 package io.wharf.table.encoding;
 
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import io.wharf.data.Materialization;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
@@ -70,17 +73,13 @@ public final class DefinitionEncoding {
             case UserObject object -> UserObjectEncoding.encodeObject(object, builder);
             case SequenceDefinition sequence ->
                 SequenceEncoding.encodeSequence(sequence, builder.clearColumns().getSequenceBuilder());
-            case ViewDefinition view ->
-                builder.getViewBuilder()
-                        .setQuerySql(view.querySql())
-                        .addAllOptions(
-                                view.options().stream().map(Enum::name).sorted().toList())
-                        .addAllDependencies(view.dependencies().stream()
-                                .map(DefinitionEncoding::encodeDependency)
-                                .toList());
-        }
-        return builder.build();
-    }
+            case ViewDefinition view -> encodeView(view, builder.getViewBuilder()); } return builder.build(); }
+
+private static void encodeView(ViewDefinition view, RelationRecord.View.Builder builder) {
+builder.setQuerySql(view.querySql()).addAllOptions(view.options().stream().map(Enum::name).sorted().toList()).addAllDependencies(Lists.transform(view.dependencies(), DefinitionEncoding::encodeDependency)); }
+
+private static @Nullable Materialization decodeMaterialization(RelationRecord.Table table) {
+return table.hasQuery() ? new Materialization(table.getQuery().getQuerySql(), table.getQuery().getDependenciesList().stream().map(DefinitionEncoding::decodeDependency).toList(), table.getIsPopulated()) : null; }
 
     public static RelationDefinition decodeRelation(RelationRecord relation) {
         if (relation.hasSequence()) {
@@ -112,7 +111,7 @@ public final class DefinitionEncoding {
                     Map.copyOf(relation.getCommentsMap()),
                     relation.getTable().getForeignKeysList().stream()
                             .map(ForeignKeyEncoding::decodeKey)
-                            .toList());
+                            .toList(), decodeMaterialization(relation.getTable()));
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -135,7 +134,8 @@ public final class DefinitionEncoding {
         if (table.keyName() != null) {
             builder.setKeyName(table.keyName());
         }
-        table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
+        if (table.materialization() != null) { encodeView((ViewDefinition) table.describeAsView(), builder.setIsPopulated(table.materialization().isPopulated()).getQueryBuilder()); }
+table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
         table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));
         table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
         table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));

@@ -164,7 +164,7 @@ public final class PersistentCatalog implements SchemaCatalog {
                     .toList();
         }
         return relationsById.values().stream()
-                .filter(relation -> relation instanceof ViewDefinition view
+                .filter(relation -> relation.describeAsView() instanceof ViewDefinition view
                         && view.dependencyIds().contains(relationId))
                 .map(RelationDefinition::id)
                 .toList();
@@ -194,7 +194,7 @@ public final class PersistentCatalog implements SchemaCatalog {
     /** Throws if a view depends on a relation that does not exist. One statement may drop both in any order. */
     void checkViewDependencies() {
         for (RelationDefinition relation : relationsById.values()) {
-            if (relation instanceof ViewDefinition view
+            if (relation.describeAsView() instanceof ViewDefinition view
                     && !relationsById.keySet().containsAll(view.dependencyIds())) {
                 throw new WharfException(
                         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

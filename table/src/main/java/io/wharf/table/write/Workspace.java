@@ -483,7 +483,7 @@ public final class Workspace {
 
     private static List<Long> listDependencyIds(RelationDefinition relation) {
         List<Long> ids = new ArrayList<>(ObjectReferences.listIds(relation));
-        if (relation instanceof ViewDefinition definition) {
+        if (relation.describeAsView() instanceof ViewDefinition definition) {
             ids.addAll(definition.dependencyIds());
         }
         return ids;
