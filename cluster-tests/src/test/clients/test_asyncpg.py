@@ -1,6 +1,8 @@
 """asyncpg against the server that the PG* environment variables name."""
 
 import asyncio
+import datetime
+import ipaddress
 import unittest
 
 import asyncpg
@@ -22,6 +24,19 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(asyncpg.InvalidTextRepresentationError):
             await connection.copy_records_to_table("alerts", records=[("unknown",)])
         self.assertEqual(await connection.fetchval("SELECT array_agg(urgency) FROM alerts WHERE urgency > $1", "low"), ["high"])
+
+    async def test_addresses_and_ranges_have_binary_formats(self):
+        connection = await asyncpg.connect()
+        self.addAsyncCleanup(connection.close)
+        for type_name, value, text in (
+            ("inet", ipaddress.ip_interface("10.0.0.1/8"), "10.0.0.1/8"),
+            ("cidr", ipaddress.ip_network("2001:db8::/32"), "2001:db8::/32"),
+            ("int4range", asyncpg.Range(-1, 5), "[-1,5)"),
+            ("int8range", asyncpg.Range(empty=True), "empty"),
+            ("daterange", asyncpg.Range(datetime.date(2024, 1, 2), None), "[2024-01-02,)"),
+        ):
+            row = await connection.fetchrow(f"SELECT $1::{type_name}, $1::text", value)
+            self.assertEqual(tuple(row), (value, text))
 
     async def test_pool_resets_a_released_connection(self):
         async with asyncpg.create_pool(min_size=1, max_size=1) as pool:

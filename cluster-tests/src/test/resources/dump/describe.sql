@@ -30,6 +30,7 @@ TABLE sales.named_customers ORDER BY 1;
 TABLE carrier_lines;
 TABLE distinct_carriers;
 TABLE parcels ORDER BY stage;
+TABLE leases;
 TABLE last_stage;
 SELECT matviewname, ispopulated FROM pg_matviews ORDER BY 1;
 TABLE sent_parcels ORDER BY stage;

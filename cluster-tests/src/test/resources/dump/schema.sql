@@ -111,3 +111,5 @@ CREATE UNIQUE INDEX ON stage_counts (stage);
 CREATE MATERIALIZED VIEW last_stage AS SELECT max(stage) FROM stage_counts;
 CREATE MATERIALIZED VIEW unpopulated AS SELECT 1 AS one WITH NO DATA;
 ALTER MATERIALIZED VIEW unpopulated OWNER TO dump_owner;
+CREATE TABLE leases (address inet DEFAULT '::1', period tstzrange, byte_count numeric);
+INSERT INTO leases VALUES ('10.0.0.1/8', '[2024-01-01 00:00+00,)', 1e30);

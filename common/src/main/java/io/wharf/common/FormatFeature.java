@@ -13,6 +13,7 @@ public enum FormatFeature {
     NON_ASCII_INTERNAL_CHARS(2, "storing a non-ASCII \"char\""),
     ROW_SECURITY(3, "row security, a privilege on columns or a view option"),
     LARGE_NUMERICS(3, "a numeric with more than 18 integer digits and no declared precision"),
+    ENCODED_TYPES(3, "a column of a network address or range type"),
     PARTIAL_ROWS(3, "a partial row"),
     CONSOLE_PORTS(3, "the port of a console in a node report"),
     SUBSCRIPTIONS(3, "a subscription"),

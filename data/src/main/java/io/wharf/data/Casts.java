@@ -3,6 +3,7 @@ package io.wharf.data;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
+import io.wharf.data.format.NetworkFormat;
 import io.wharf.data.format.TextFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -96,6 +97,9 @@ public final class Casts {
             boolean implicit = STRING_KINDS.contains(from) && (from != TypeKind.NAME || to == TypeKind.TEXT);
             return implicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
         }
+        if (from.isNetworkAddress() && to.isNetworkAddress()) {
+            return to == TypeKind.INET ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
+        }
         if ((from == TypeKind.BYTEA && INTEGER_KINDS.contains(to))
                 || (to == TypeKind.BYTEA && INTEGER_KINDS.contains(from))) {
             return CastContext.EXPLICIT;
@@ -121,6 +125,14 @@ public final class Casts {
     private static @Nullable Object convertValue(Object value, SqlType from, TypeKind to, ZoneId timeZone) {
         if (from.kind() == to) {
             return value;
+        }
+        if (from.kind().isNetworkAddress() && to != TypeKind.NAME) {
+            NetworkAddress address = NetworkAddress.decodeAddress((byte[]) value);
+            return to == TypeKind.INET
+                    ? value
+                    : to == TypeKind.CIDR
+                            ? address.getNetwork().encodeAddress()
+                            : NetworkFormat.formatAddress(address, true);
         }
         if (STRING_KINDS.contains(to)) {
             return (value instanceof String && from.kind() != TypeKind.INTERNAL_CHAR)

@@ -82,7 +82,7 @@ public final class ObjectReferences {
                                 Stream.ofNullable(column.defaultSql()), Stream.ofNullable(column.missingValueText()))));
     }
 
-    private static Stream<ColumnDefinition> streamColumns(RelationDefinition relation) {
+    public static Stream<ColumnDefinition> streamColumns(RelationDefinition relation) {
         return relation instanceof FunctionDefinition function
                 ? Stream.concat(function.parameters().stream(), function.results().stream())
                 : relation.columns().stream();

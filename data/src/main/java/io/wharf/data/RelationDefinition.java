@@ -24,6 +24,8 @@ public sealed interface RelationDefinition permits TableDefinition, ViewDefiniti
 
     RelationDefinition withName(String newSchemaName, String newName);
 
-/** Returns the ordinary view with the id and query of a materialized view. Any other relation returns itself. */
-default RelationDefinition describeAsView() { return this; }
+    /** Returns the ordinary view with the id and query of a materialized view. Any other relation returns itself. */
+    default RelationDefinition describeAsView() {
+        return this;
+    }
 }

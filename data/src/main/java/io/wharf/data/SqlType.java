@@ -169,7 +169,23 @@ public record SqlType(
         return switch (kind) {
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, OID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> VectorKind.LONG;
             case REAL, DOUBLE -> VectorKind.DOUBLE;
-            case TEXT, VARCHAR, CHAR, NAME, INTERNAL_CHAR, UUID, BYTEA, JSON, JSONB, UNKNOWN -> VectorKind.BYTES;
+            case TEXT,
+                    VARCHAR,
+                    CHAR,
+                    NAME,
+                    INTERNAL_CHAR,
+                    UUID,
+                    BYTEA,
+                    INET,
+                    CIDR,
+                    INT4RANGE,
+                    INT8RANGE,
+                    DATERANGE,
+                    TSRANGE,
+                    TSTZRANGE,
+                    JSON,
+                    JSONB,
+                    UNKNOWN -> VectorKind.BYTES;
             case NUMERIC ->
                 scale != UNSPECIFIED && precision <= MAX_SHORT_NUMERIC_PRECISION ? VectorKind.LONG : VectorKind.OBJECT;
             case INTERVAL, ARRAY -> VectorKind.OBJECT;

@@ -29,10 +29,37 @@ public record TableDefinition(
         @Nullable String keyName,
         List<IndexDefinition> indexes,
         Map<Integer, String> comments,
-        List<ForeignKey> foreignKeys, @Nullable Materialization materialization) implements RelationDefinition {
-public TableDefinition(long id, String schemaName, String name, List<ColumnDefinition> columns, List<Integer> primaryKey, int nextColumnId, List<CheckConstraint> checks, List<Identity> identities, @Nullable String keyName, List<IndexDefinition> indexes, Map<Integer, String> comments, List<ForeignKey> foreignKeys) {
-this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities, keyName, indexes, comments, foreignKeys, null); }
-
+        List<ForeignKey> foreignKeys,
+        @Nullable Materialization materialization)
+        implements RelationDefinition {
+    public TableDefinition(
+            long id,
+            String schemaName,
+            String name,
+            List<ColumnDefinition> columns,
+            List<Integer> primaryKey,
+            int nextColumnId,
+            List<CheckConstraint> checks,
+            List<Identity> identities,
+            @Nullable String keyName,
+            List<IndexDefinition> indexes,
+            Map<Integer, String> comments,
+            List<ForeignKey> foreignKeys) {
+        this(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                indexes,
+                comments,
+                foreignKeys,
+                null);
+    }
 
     public TableDefinition(
             long id,
@@ -143,7 +170,8 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
                 keyName,
                 indexes,
                 newComments,
-                foreignKeys, materialization);
+                foreignKeys,
+                materialization);
     }
 
     public TableDefinition withIdentities(List<Identity> newIdentities) {
@@ -159,7 +187,8 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
                 keyName,
                 indexes,
                 comments,
-                foreignKeys, materialization);
+                foreignKeys,
+                materialization);
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
@@ -175,7 +204,8 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
                 keyName,
                 newIndexes,
                 comments,
-                foreignKeys, materialization);
+                foreignKeys,
+                materialization);
     }
 
     public TableDefinition withForeignKeys(List<ForeignKey> newKeys) {
@@ -191,7 +221,8 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
                 keyName,
                 indexes,
                 comments,
-                newKeys, materialization);
+                newKeys,
+                materialization);
     }
 
     public TableDefinition withId(long newId) {
@@ -207,7 +238,8 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
                 keyName,
                 indexes,
                 comments,
-                foreignKeys, materialization);
+                foreignKeys,
+                materialization);
     }
 
     /** The primary key keeps its name. */
@@ -225,7 +257,8 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
                 primaryKey.isEmpty() ? null : getPrimaryKeyName(),
                 indexes,
                 comments,
-                foreignKeys, materialization);
+                foreignKeys,
+                materialization);
     }
 
     /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads, and of the generated ones. */
@@ -238,8 +271,28 @@ this(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities
         return columnIds;
     }
 
-public TableDefinition withMaterialization(Materialization newMaterialization) { return new TableDefinition(id, schemaName, name, columns, primaryKey, nextColumnId, checks, identities, keyName, indexes, comments, foreignKeys, newMaterialization); }
+    public TableDefinition withMaterialization(Materialization newMaterialization) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                indexes,
+                comments,
+                foreignKeys,
+                newMaterialization);
+    }
 
-@Override
-public RelationDefinition describeAsView() { return materialization == null ? this : new ViewDefinition(id, schemaName, name, columns, materialization.querySql(), materialization.dependencies()); }
+    @Override
+    public RelationDefinition describeAsView() {
+        return materialization == null
+                ? this
+                : new ViewDefinition(
+                        id, schemaName, name, columns, materialization.querySql(), materialization.dependencies());
+    }
 }

@@ -1,5 +1,8 @@
 package io.wharf.data;
 
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A PostgreSQL base type. Each constant states the class of its boxed values; SQL NULL is {@code null}. Stored formats
  * identify a kind by its OID.
@@ -45,6 +48,15 @@ public enum TypeKind {
     UUID("uuid", "uuid", 2950, 2951),
     /** byte[]. */
     BYTEA("bytea", "bytea", 17, 1001),
+    /** byte[]: an encoded {@link NetworkAddress}. */
+    INET("inet", "inet", 869, 1041),
+    CIDR("cidr", "cidr", 650, 651),
+    /** byte[]: an encoded {@link RangeValue}. */
+    INT4RANGE("int4range", "int4range", 3904, 3905),
+    INT8RANGE("int8range", "int8range", 3926, 3927),
+    DATERANGE("daterange", "daterange", 3912, 3913),
+    TSRANGE("tsrange", "tsrange", 3908, 3909),
+    TSTZRANGE("tstzrange", "tstzrange", 3910, 3911),
     /** String: the validated input text. */
     JSON("json", "json", 114, 199),
     /** String: the text that PostgreSQL prints for the value. */
@@ -96,5 +108,31 @@ public enum TypeKind {
             case UNKNOWN -> -2;
             default -> -1;
         };
+    }
+
+    /** Returns the kind of the bounds of a range, or null for another kind. */
+    public @Nullable TypeKind findBoundKind() {
+        return switch (this) {
+            case INT4RANGE -> INTEGER;
+            case INT8RANGE -> BIGINT;
+            case DATERANGE -> DATE;
+            case TSRANGE -> TIMESTAMP;
+            case TSTZRANGE -> TIMESTAMPTZ;
+            default -> null;
+        };
+    }
+
+    public boolean isNetworkAddress() {
+        return this == INET || this == CIDR;
+    }
+
+    /** Returns whether the values are structures, in an encoding whose bytewise order and equality are theirs. Storage and executors treat them as bytea. */
+    public boolean isEncoded() {
+        return isNetworkAddress() || findBoundKind() != null;
+    }
+
+    /** Returns whether the text of a value depends on the session's time zone. */
+    public boolean hasTimeZone() {
+        return this == TIMESTAMPTZ || this == TSTZRANGE;
     }
 }

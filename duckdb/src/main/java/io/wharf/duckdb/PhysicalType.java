@@ -48,7 +48,7 @@ enum PhysicalType {
             case TIMESTAMP, TIMESTAMPTZ -> TIMESTAMP;
             case INTERVAL -> INTERVAL;
             case UUID -> UUID;
-            case BYTEA -> BLOB;
+            case BYTEA, INET, CIDR, INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE -> BLOB;
             case ARRAY -> LIST;
             default -> VARCHAR;
         };

@@ -128,7 +128,7 @@ class TypeRoundTripTest {
 
     @Test
     void refusesNumericsThatDoNotFit() {
-        for (BigDecimal value : parseDecimals("1e18", "1e-16384")) {
+        for (BigDecimal value : parseDecimals("1e1000", "1e-16384")) {
             RowBatch rows = RowBatch.of(List.of(SqlType.NUMERIC), List.of(List.of(value)));
             assertThatThrownBy(() -> ParquetFiles.checkWritable(rows))
                     .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);

@@ -76,32 +76,34 @@ class UserObjectTest extends AccessTestBase {
         assertThat(first.queryValue("TABLE totals")).isEqualTo("1");
     }
 
-@Test
-void refreshReadsWithThePrivilegesAndPoliciesOfTheOwner() {
- first.execute("""
+    @Test
+    void refreshReadsWithThePrivilegesAndPoliciesOfTheOwner() {
+        first.execute("""
    CREATE SCHEMA own; CREATE FUNCTION own.count_accounts() RETURNS bigint RETURN (SELECT count(*) FROM public.accounts);
    CREATE FUNCTION own.f() RETURNS bigint RETURN 0; CREATE MATERIALIZED VIEW own.totals AS SELECT own.f();
    CREATE OR REPLACE FUNCTION own.f() RETURNS bigint RETURN own.count_accounts(); GRANT USAGE ON SCHEMA own TO PUBLIC; GRANT ALL ON own.totals TO PUBLIC""");
- String refreshSql = "REFRESH MATERIALIZED VIEW own.totals";
- local.expectError(refreshSql, "42501");
- local.execute("GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON accounts USING (id = 1)");
- second.expectError(refreshSql, "42501");
- local.execute(refreshSql);
- assertThat(second.queryValue("TABLE own.totals")).isEqualTo("1");
- local.execute("CREATE POLICY q ON accounts USING (current_user = 'admin')");
- local.expectError(refreshSql, "0A000");
- first.execute(refreshSql);
-}
+        String refreshSql = "REFRESH MATERIALIZED VIEW own.totals";
+        local.expectError(refreshSql, "42501");
+        local.execute(
+                "GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON accounts USING (id = 1)");
+        second.expectError(refreshSql, "42501");
+        local.execute(refreshSql);
+        assertThat(second.queryValue("TABLE own.totals")).isEqualTo("1");
+        local.execute("CREATE POLICY q ON accounts USING (current_user = 'admin')");
+        local.expectError(refreshSql, "0A000");
+        first.execute(refreshSql);
+    }
 
-@Test
-void refreshNeitherBlocksReadersNorConflictsWithWritersOfItsSource() {
- local.execute("CREATE TABLE events AS SELECT generate_series(1, 50000) AS id; CREATE MATERIALIZED VIEW copied AS TABLE events; DELETE FROM events WHERE id = 1");
- remote.execute("BEGIN; REFRESH MATERIALIZED VIEW copied");
- local.execute("INSERT INTO events VALUES (-1)");
- local.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM copied");
- remote.execute("COMMIT");
- assertThat(local.queryValue("SELECT count(*) FROM copied WHERE id > 0")).isEqualTo("50000");
- local.execute("COMMIT");
- assertThat(local.queryValue("SELECT count(*) FROM copied WHERE id > 0")).isEqualTo("49999");
-}
+    @Test
+    void refreshNeitherBlocksReadersNorConflictsWithWritersOfItsSource() {
+        local.execute(
+                "CREATE TABLE events AS SELECT generate_series(1, 50000) AS id; CREATE MATERIALIZED VIEW copied AS TABLE events; DELETE FROM events WHERE id = 1");
+        remote.execute("BEGIN; REFRESH MATERIALIZED VIEW copied");
+        local.execute("INSERT INTO events VALUES (-1)");
+        local.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM copied");
+        remote.execute("COMMIT");
+        assertThat(local.queryValue("SELECT count(*) FROM copied WHERE id > 0")).isEqualTo("50000");
+        local.execute("COMMIT");
+        assertThat(local.queryValue("SELECT count(*) FROM copied WHERE id > 0")).isEqualTo("49999");
+    }
 }

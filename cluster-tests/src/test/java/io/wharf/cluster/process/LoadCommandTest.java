@@ -139,8 +139,8 @@ class LoadCommandTest {
     void numericOverflowNamesItsColumn() throws Exception {
         cluster.executeSql(
                 "etl-0", "CREATE TABLE totals (wide numeric(38,0), wide_list numeric(38,0)[], total numeric)");
-        Path file =
-                Files.writeString(directory.resolve("totals.csv"), "wide,wide_list,total\n1e30,{1e30},1\n1,{1},1e30\n");
+        Path file = Files.writeString(
+                directory.resolve("totals.csv"), "wide,wide_list,total\n1e30,{1e30},1\n1,{1},1e1000\n");
 
         assertThat(cluster.tryWharf("load", "--table=totals", file.toString()).errors())
                 .contains("line 3, column total", "out of range");

@@ -7,7 +7,9 @@ import io.wharf.data.CatalogType;
 import io.wharf.data.DateTimes;
 import io.wharf.data.InternalChars;
 import io.wharf.data.Interval;
+import io.wharf.data.NetworkAddress;
 import io.wharf.data.Numerics;
+import io.wharf.data.RangeValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.TypeModifiers;
@@ -113,6 +115,14 @@ public final class BinaryFormat {
             output.writeByte(InternalChars.getByte((String) Objects.requireNonNull(vector.getValue(index))));
         } else if (type.kind() == TypeKind.CHAR) {
             TextFormat.writeValue(vector, index, ZoneOffset.UTC, output);
+        } else if (type.kind().isNetworkAddress()) {
+            NetworkFormat.writeAddress(
+                    NetworkAddress.decodeAddress((byte[]) Objects.requireNonNull(vector.getValue(index))),
+                    type.kind(),
+                    output);
+        } else if (type.kind().isEncoded()) {
+            RangeFormat.writeRange(
+                    RangeValue.decodeRange((byte[]) Objects.requireNonNull(vector.getValue(index))), type, output);
         } else if (vector instanceof BytesVector strings) {
             if (type.kind() == TypeKind.JSONB) {
                 output.writeByte(JSONB_VERSION);
@@ -182,6 +192,9 @@ public final class BinaryFormat {
                 int days = input.getInt();
                 yield new Interval(input.getInt(), days, micros);
             }
+            case INET, CIDR -> NetworkFormat.readAddress(input, type).encodeAddress();
+            case INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+                RangeFormat.readRange(input, type).encodeRange();
             case BYTEA -> readBytes(input, input.remaining());
             case INTERNAL_CHAR -> InternalChars.createValue(input.hasRemaining() ? input.get() : 0);
             case ARRAY -> readArray(input, type);
@@ -221,7 +234,7 @@ public final class BinaryFormat {
         return elements;
     }
 
-    private static byte[] readBytes(ByteBuffer input, int length) {
+    static byte[] readBytes(ByteBuffer input, int length) {
         if (length < 0 || length > input.remaining()) {
             throw new BufferUnderflowException();
         }
@@ -230,7 +243,7 @@ public final class BinaryFormat {
         return bytes;
     }
 
-    private static void writeLong(long value, SqlType type, OutputBuffer output) {
+    static void writeLong(long value, SqlType type, OutputBuffer output) {
         switch (type.kind()) {
             case BOOLEAN -> output.writeByte((int) value);
             case SMALLINT -> output.writeShort((int) value);

@@ -7,6 +7,8 @@ import io.wharf.data.CastContext;
 import io.wharf.data.CatalogType;
 import io.wharf.data.InternalChars;
 import io.wharf.data.Interval;
+import io.wharf.data.NetworkAddress;
+import io.wharf.data.RangeValue;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.TypeModifiers;
@@ -138,6 +140,11 @@ public final class TextFormat {
             case List<?> elements
             when CatalogType.findByType(type).isPresent() ->
                 elements.stream().map(String::valueOf).collect(Collectors.joining(" "));
+            case byte[] bytes
+            when type.kind().isNetworkAddress() ->
+                NetworkFormat.formatAddress(NetworkAddress.decodeAddress(bytes), type.kind() == TypeKind.CIDR);
+            case byte[] bytes
+            when type.kind().isEncoded() -> RangeFormat.formatRange(RangeValue.decodeRange(bytes), type, timeZone);
             case byte[] bytes -> "\\x" + HexFormat.of().formatHex(bytes);
             default -> {
                 OutputBuffer output = new OutputBuffer(32);
@@ -162,7 +169,8 @@ public final class TextFormat {
                 && type.kind() != TypeKind.INTERNAL_CHAR
                 && !CatalogType.isAliasResult(type)
                 && type.kind() != TypeKind.UUID
-                && type.kind() != TypeKind.BYTEA) {
+                && type.kind() != TypeKind.BYTEA
+                && !type.kind().isEncoded()) {
             output.writeBytes(strings.getBytes(), strings.getOffsets()[index], strings.getLength(index));
         } else {
             output.writeText(formatValue(Objects.requireNonNull(vector.getValue(index)), type, timeZone));
@@ -180,6 +188,9 @@ public final class TextFormat {
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseValue(text, kind, timeZone);
             case INTERVAL -> IntervalText.parseInterval(text);
             case UUID -> ByteText.parseUuid(text);
+            case INET, CIDR -> NetworkFormat.parseAddress(text, kind).encodeAddress();
+            case INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+                RangeFormat.parseRange(text, type, timeZone).encodeRange();
             case BYTEA -> ByteText.parseBytea(text);
             case JSON -> {
                 JsonText.parseJson(text);

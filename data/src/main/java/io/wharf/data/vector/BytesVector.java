@@ -56,7 +56,8 @@ public final class BytesVector extends ColumnVector {
     @Override
     Object getNonNullValue(int index) {
         return switch (getType().kind()) {
-            case BYTEA -> Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]);
+            case BYTEA, INET, CIDR, INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE ->
+                Arrays.copyOfRange(bytes, offsets[index], offsets[index + 1]);
             case UUID -> {
                 ByteBuffer buffer = ByteBuffer.wrap(bytes, offsets[index], 16);
                 yield new UUID(buffer.getLong(), buffer.getLong());

@@ -336,7 +336,9 @@ final class AccessEditPlanner {
                         GrantEditor.createUndefined(SqlState.UNDEFINED_TABLE, "relation", String.join(".", nameParts)));
         checker.requireSchemaUsage(relation);
         if ((kind == SchemaSyntax.ObjectKind.TABLE && relation instanceof UserObject)
-                || (kind == SchemaSyntax.ObjectKind.MATERIALIZED_VIEW && !(relation instanceof TableDefinition table && table.materialization() != null)) || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
+                || (kind == SchemaSyntax.ObjectKind.MATERIALIZED_VIEW
+                        && !(relation instanceof TableDefinition table && table.materialization() != null))
+                || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
                 || (kind == SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,

@@ -25,8 +25,16 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the privileges that a bound statement needs, and requires them of one principal. */
-final class StatementChecker { private static final Set<String> USER_DEPENDENT_FUNCTIONS = Set.of("current_user", "current_role", "user", "nextval", "setval", "set_config", "pg_cancel_backend", "pg_terminate_backend");
-
+final class StatementChecker {
+    private static final Set<String> USER_DEPENDENT_FUNCTIONS = Set.of(
+            "current_user",
+            "current_role",
+            "user",
+            "nextval",
+            "setval",
+            "set_config",
+            "pg_cancel_backend",
+            "pg_terminate_backend");
 
     private final Principal principal;
     private final SessionAccess session;
@@ -52,10 +60,14 @@ final class StatementChecker { private static final Set<String> USER_DEPENDENT_F
     }
 
     void checkStatement(BoundStatement statement) {
-if (statement.command() instanceof Command.RewriteTable(var _, Write insert) && insert.table().materialization() != null && !isDirectOwner(insert.table())
- && CommandQueries.callsFunction(insert, USER_DEPENDENT_FUNCTIONS)) {
- throw WharfException.createUnsupported("a refresh that depends on the current user, by another role than the owner,").withHint("Use SET ROLE.");
-}
+        if (statement.command() instanceof Command.RewriteTable(var _, Write insert)
+                && insert.table().materialization() != null
+                && !isDirectOwner(insert.table())
+                && CommandQueries.callsFunction(insert, USER_DEPENDENT_FUNCTIONS)) {
+            throw WharfException.createUnsupported(
+                            "a refresh that depends on the current user, by another role than the owner,")
+                    .withHint("Use SET ROLE.");
+        }
         if (principal.isSuperuser()) {
             checkViewOwners(statement);
             return;
@@ -346,7 +358,8 @@ if (statement.command() instanceof Command.RewriteTable(var _, Write insert) && 
             }
             case SchemaChange.TruncateTable(long id) -> {
                 requireSchemaUsage(getRelation(catalog, id));
-                if (commandTag.equals("ALTER TABLE") || commandTag.equals(Command.RewriteTable.REFRESH_TAG)) { // A rewrite puts every row back.
+                if (commandTag.equals("ALTER TABLE")
+                        || commandTag.equals(Command.RewriteTable.REFRESH_TAG)) { // A rewrite puts every row back.
                     requireOwnership(getRelation(catalog, id));
                 } else {
                     requireRelationPrivilege(principal, getRelation(catalog, id), Privilege.TRUNCATE);

@@ -3,6 +3,7 @@ package io.wharf.engine.session;
 import io.wharf.common.FormatFeature;
 import io.wharf.data.AccessList;
 import io.wharf.data.InternalChars;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -11,6 +12,7 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.table.encoding.SequenceEncoding;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Finds the stored formats that a schema change needs. */
@@ -39,7 +41,14 @@ final class SchemaFeatures {
         if (relation instanceof TableDefinition table && !table.foreignKeys().isEmpty()) {
             features.add(FormatFeature.FOREIGN_KEYS);
         }
-        if (relation instanceof UserObject || (relation instanceof TableDefinition table && table.materialization() != null)
+        if (ObjectReferences.streamColumns(relation)
+                .anyMatch(column -> Objects.requireNonNullElse(column.type().elementType(), column.type())
+                        .kind()
+                        .isEncoded())) {
+            features.add(FormatFeature.ENCODED_TYPES);
+        }
+        if (relation instanceof UserObject
+                || (relation instanceof TableDefinition table && table.materialization() != null)
                 || relation.columns().stream().anyMatch(column -> column.generation() != null)) {
             features.add(FormatFeature.USER_OBJECTS);
         }

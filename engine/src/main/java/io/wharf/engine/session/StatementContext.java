@@ -1,6 +1,5 @@
 package io.wharf.engine.session;
 
-import io.wharf.data.RelationDefinition;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import io.wharf.commit.Database;
@@ -13,6 +12,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Generator;
 import io.wharf.data.LockRequest;
 import io.wharf.data.Privilege;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SequenceUse;
@@ -321,7 +321,11 @@ final class StatementContext implements SessionContext {
     @Override
     public @Nullable String findViewText(long oid) {
         BindEnvironment environment = createEnvironment(Objects.requireNonNull(lastCatalog));
-        return RelationIndex.of(environment.catalog()).findByOid(oid).map(RelationDefinition::describeAsView).orElse(null) instanceof ViewDefinition view
+        return RelationIndex.of(environment.catalog())
+                                .findByOid(oid)
+                                .map(RelationDefinition::describeAsView)
+                                .orElse(null)
+                        instanceof ViewDefinition view
                 ? createObjectNames().expandReferences(ViewTexts.formatQuery(view, environment))
                 : null;
     }

@@ -103,8 +103,8 @@ class TableScanTest {
     @Test
     void refusesInlineNumericThatNoFileCanHold() {
         database.executeStatement("CREATE TABLE ratios (ratio numeric)");
-        assertThatThrownBy(() -> database.executeStatement("INSERT INTO ratios SELECT 1e18 / 1.0"))
-                .hasMessageStartingWith("numeric value 1000000000000000000.0 is out of range");
+        assertThatThrownBy(() -> database.executeStatement("INSERT INTO ratios SELECT 1e1000 / 1.0"))
+                .hasMessageStartingWith("numeric value 1" + "0".repeat(1000) + ".0 is out of range");
     }
 
     @Test

@@ -44,7 +44,7 @@ final class ExportColumn {
         SqlType type = switch (scalarType.kind()) {
             case NUMERIC -> isUnconstrainedNumeric() ? SqlType.TEXT : scalarType;
             case VARCHAR, CHAR, NAME, INTERNAL_CHAR, UNKNOWN, JSON, JSONB, INTERVAL -> SqlType.TEXT;
-            default -> scalarType;
+            default -> scalarType.kind().isEncoded() ? SqlType.TEXT : scalarType;
         };
         return isArray ? SqlType.createArray(type) : type;
     }

@@ -21,13 +21,19 @@ public sealed interface SchemaSyntax extends StatementSyntax {
         VIEW,
         SEQUENCE,
         TYPE,
-        DOMAIN, FUNCTION, MATERIALIZED_VIEW;
+        DOMAIN,
+        FUNCTION,
+        MATERIALIZED_VIEW;
 
-@Override public String toString() { return name().replace('_', ' '); } }
+        @Override
+        public String toString() {
+            return name().replace('_', ' ');
+        }
+    }
 
-record CreateMaterializedView(CreateTableAs table, String querySql, int queryOffset) implements SchemaSyntax {}
+    record CreateMaterializedView(CreateTableAs table, String querySql, int queryOffset) implements SchemaSyntax {}
 
-record Refresh(QualifiedName name, boolean withData) implements SchemaSyntax {}
+    record Refresh(QualifiedName name, boolean withData) implements SchemaSyntax {}
 
     /** An expression with its source text. */
     record SourceExpression(ExpressionSyntax expression, String sql, int sqlOffset) {}

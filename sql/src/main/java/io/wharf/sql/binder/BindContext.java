@@ -284,9 +284,11 @@ final class BindContext {
         }
     }
 
-    List<Plan.TableScan> getScans() { return scans; }
+    List<Plan.TableScan> getScans() {
+        return scans;
+    }
 
-/** Returns the table id of each scan so far, with repeats. */
+    /** Returns the table id of each scan so far, with repeats. */
     List<Long> getScannedTableIds() {
         return scannedTableIds;
     }

@@ -1,7 +1,6 @@
 package io.wharf.sql.binder;
 
 import io.wharf.common.WharfException;
-import java.util.function.UnaryOperator;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -16,6 +15,7 @@ import io.wharf.sql.parser.ParsedStatement;
 import io.wharf.sql.plan.Expression;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Resolves the names and types of a parsed statement, by PostgreSQL's rules, and produces its {@link Command}. */
 public final class Binder {
@@ -38,7 +38,8 @@ public final class Binder {
             context.getUnreadTargetOffsets().addAll(unreadTargetOffsets);
             command = bindCommand(context, statement.syntax());
         }
-        new MaterializedViews(context).checkPopulated(); List<SqlType> resolvedTypes = context.getParameters().getResolvedTypes();
+        new MaterializedViews(context).checkPopulated();
+        List<SqlType> resolvedTypes = context.getParameters().getResolvedTypes();
         if (context.getParameters().isUsedWithoutType()) {
             return bindStatement(statement, environment, resolvedTypes, history);
         }
@@ -121,7 +122,8 @@ public final class Binder {
                                         "a subquery in an EXECUTE parameter", () -> bindArguments(context, execute)));
             case SchemaSyntax.CreateSchema create -> new CreateBinder(context).bindCreateSchema(create);
             case SchemaSyntax.CreateTable create -> new CreateBinder(context).bindCreateTable(create);
-            case SchemaSyntax.CreateTableAs create -> new CreateBinder(context).bindCreateTableAs(create, UnaryOperator.identity());
+            case SchemaSyntax.CreateTableAs create ->
+                new CreateBinder(context).bindCreateTableAs(create, UnaryOperator.identity());
             case SchemaSyntax.CloneTable clone -> new CloneBinder(context).bindClone(clone);
             case SchemaSyntax.RestoreTable restore -> new CloneBinder(context).bindRestore(restore);
             case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
@@ -136,8 +138,9 @@ public final class Binder {
             case SchemaSyntax.DropPolicy drop -> new PolicyBinder(context).bindDrop(drop);
             case SchemaSyntax.ObjectStatement(ObjectSyntax statement) ->
                 new ObjectBinder(context).bindStatement(statement);
-            case SchemaSyntax.CreateMaterializedView create -> new MaterializedViews(context).bindCreate(create); case SchemaSyntax.Refresh refresh -> new MaterializedViews(context).bindRefresh(refresh);
-case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
+            case SchemaSyntax.CreateMaterializedView create -> new MaterializedViews(context).bindCreate(create);
+            case SchemaSyntax.Refresh refresh -> new MaterializedViews(context).bindRefresh(refresh);
+            case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);
         };

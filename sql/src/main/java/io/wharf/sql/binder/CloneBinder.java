@@ -55,10 +55,13 @@ final class CloneBinder {
 
     Command bindRestore(SchemaSyntax.RestoreTable restore) {
         PastTable source = resolvePastTable(restore.source(), RESTORE_TAG);
-        TableDefinition past = source.definition(); DropBinder.checkKind(past, SchemaSyntax.ObjectKind.TABLE); RelationDefinition current =
+        TableDefinition past = source.definition();
+        DropBinder.checkKind(past, SchemaSyntax.ObjectKind.TABLE);
+        RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
         if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, source))) {
-            DropBinder.checkKind(table, SchemaSyntax.ObjectKind.TABLE); checkNotShadowed(restore.source().name(), table);
+            DropBinder.checkKind(table, SchemaSyntax.ObjectKind.TABLE);
+            checkNotShadowed(restore.source().name(), table);
             checkViews(past, table);
             List<SchemaChange> changes = new ArrayList<>(List.of(
                     new SchemaChange.TruncateTable(table.id()),

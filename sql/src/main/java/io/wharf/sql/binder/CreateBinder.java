@@ -274,8 +274,10 @@ final class CreateBinder {
                 query.names(),
                 plan,
                 DeclaredTypes.createForResult(context, plan)));
-        Command.ChangeSchema change =
-                createRelation(table.materialization() == null ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW", table, create.relation().ifNotExists());
+        Command.ChangeSchema change = createRelation(
+                table.materialization() == null ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
+                table,
+                create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();
         return new Command.CreateTableAs(
                 change,

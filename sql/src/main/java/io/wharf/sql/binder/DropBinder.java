@@ -44,7 +44,8 @@ final class DropBinder {
 
     static ObjectKind getKind(RelationDefinition relation) {
         return switch (relation) {
-            case TableDefinition table -> table.materialization() == null ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
+            case TableDefinition table ->
+                table.materialization() == null ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
             case ViewDefinition _ -> ObjectKind.VIEW;
             case SequenceDefinition _ -> ObjectKind.SEQUENCE;
             case TypeDefinition type -> type.base() == null ? ObjectKind.TYPE : ObjectKind.DOMAIN;
@@ -53,9 +54,11 @@ final class DropBinder {
     }
 
     /** Accepts a table or a materialized view. */
-static void checkHasRows(RelationDefinition relation) { checkKind(relation, relation instanceof TableDefinition ? getKind(relation) : ObjectKind.TABLE); }
+    static void checkHasRows(RelationDefinition relation) {
+        checkKind(relation, relation instanceof TableDefinition ? getKind(relation) : ObjectKind.TABLE);
+    }
 
-static void checkKind(RelationDefinition relation, ObjectKind kind) {
+    static void checkKind(RelationDefinition relation, ObjectKind kind) {
         if (getKind(relation) != kind) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,
@@ -193,7 +196,8 @@ static void checkKind(RelationDefinition relation, ObjectKind kind) {
 
     private static boolean dependsOn(RelationDefinition relation, RelationDefinition source) {
         return source instanceof UserObject
-                ? getKind(relation) != ObjectKind.TABLE && ObjectReferences.listIds(relation).contains(source.id())
+                ? getKind(relation) != ObjectKind.TABLE
+                        && ObjectReferences.listIds(relation).contains(source.id())
                 : relation.describeAsView() instanceof ViewDefinition view
                         && view.dependencyIds().contains(source.id());
     }

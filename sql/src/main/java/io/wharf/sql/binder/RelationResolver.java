@@ -45,8 +45,8 @@ final class RelationResolver {
     private final ImmutableSetMultimap.Builder<Long, Long> viewSourceIds = ImmutableSetMultimap.builder();
     private @Nullable ViewDefinition expandedView;
 
-/** In a refresh, a view without dependencies, whose owner is the caller of functions. */
-private @Nullable ViewDefinition invokingView;
+    /** In a refresh, a view without dependencies, whose owner is the caller of functions. */
+    private @Nullable ViewDefinition invokingView;
 
     private final Set<RelationUses.PolicySelection> policySelections = new HashSet<>();
     private final Set<Long> accessedTableIds = new HashSet<>();
@@ -132,7 +132,8 @@ private @Nullable ViewDefinition invokingView;
     /** Runs {@code binder} outside any enclosing view. */
     <T> T bindAsInvoker(Supplier<T> binder) {
         ViewDefinition enclosingView = expandedView;
-        expandedView = invokingView; try {
+        expandedView = invokingView;
+        try {
             return binder.get();
         } finally {
             expandedView = enclosingView;
@@ -200,7 +201,9 @@ private @Nullable ViewDefinition invokingView;
     TableDefinition resolveWrittenTable(QualifiedName name) {
         RelationDefinition relation = resolveRelation(name);
         checkUserSchema(relation.schemaName());
-        if (relation instanceof TableDefinition table && table.materialization() == null) { return table; } else if (!(relation instanceof ViewDefinition)) {
+        if (relation instanceof TableDefinition table && table.materialization() == null) {
+            return table;
+        } else if (!(relation instanceof ViewDefinition)) {
             DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);
         }
         throw context.createError(
@@ -360,14 +363,16 @@ private @Nullable ViewDefinition invokingView;
     }
 
     /** Expands the query of a materialized view, in which nothing may be read with the privileges of the statement's user. */
-BoundQuery expandAsOwner(ViewDefinition view) {
-recordScan(view);
-invokingView = new ViewDefinition(view.id(), view.schemaName(), view.name(), List.of(), "", List.of());
-return expandView(view);
-}
+    BoundQuery expandAsOwner(ViewDefinition view) {
+        recordScan(view);
+        invokingView = new ViewDefinition(view.id(), view.schemaName(), view.name(), List.of(), "", List.of());
+        return expandView(view);
+    }
 
-BoundQuery expandView(ViewDefinition view) {
-if (invokingView != null && view.readsAsInvoker()) { throw WharfException.createUnsupported("refreshing from a view with security_invoker"); }
+    BoundQuery expandView(ViewDefinition view) {
+        if (invokingView != null && view.readsAsInvoker()) {
+            throw WharfException.createUnsupported("refreshing from a view with security_invoker");
+        }
         ViewDefinition enclosingView = expandedView;
         BoundQuery query = context.bindStoredText(() -> {
             expandedView = view;

@@ -82,7 +82,8 @@ final class TableBuilder {
                 keyName,
                 List.copyOf(indexes),
                 Map.copyOf(comments),
-                List.copyOf(foreignKeys), original.materialization());
+                List.copyOf(foreignKeys),
+                original.materialization());
         new GeneratedColumns(context, table).checkKeys();
         return table;
     }

@@ -2,7 +2,6 @@ package io.wharf.sql.binder;
 
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
 import io.wharf.data.UserObject;
 import io.wharf.data.format.TextFormat;
 import io.wharf.sql.ast.QualifiedName;
@@ -66,7 +65,7 @@ final class ZonedLiterals {
     }
 
     static boolean hasTimeZone(SqlType type) {
-        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.TIMESTAMPTZ;
+        return Objects.requireNonNullElse(type.elementType(), type).kind().hasTimeZone();
     }
 
     /** Returns the text to store for the definition {@code sql}, which starts at {@code sqlOffset} of the parsed source. */

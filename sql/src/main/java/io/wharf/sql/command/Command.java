@@ -49,7 +49,9 @@ public sealed interface Command
     }
 
     /** ALTER COLUMN TYPE. {@code change} empties and alters the table; {@code insert} reads the snapshot from before it. */
-    record RewriteTable(ChangeSchema change, Write insert) implements Command { public static final String REFRESH_TAG = "REFRESH MATERIALIZED VIEW";}
+    record RewriteTable(ChangeSchema change, Write insert) implements Command {
+        public static final String REFRESH_TAG = "REFRESH MATERIALIZED VIEW";
+    }
 
     /**
      * COPY FROM STDIN, or from {@code bucket}. {@code insert} reads the input relation {@link #INPUT_NAME}, which has the decoded {@code columns},

@@ -20,7 +20,7 @@ final class AggregateFunctions {
 
     private static final Part MAX_MAGNITUDE = new Part("max(abs({0}))", SqlType.DOUBLE);
     private static final String ORDERED_TYPES =
-            "int2, int4, int8, oid, float4, float8, numeric, text, bpchar, bytea, date, time, timestamp, timestamptz, interval";
+            "int2, int4, int8, oid, float4, float8, numeric, text, bpchar, bytea, inet, date, time, timestamp, timestamptz, interval";
 
     private AggregateFunctions() {}
 

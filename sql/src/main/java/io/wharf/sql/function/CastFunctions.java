@@ -46,7 +46,7 @@ public final class CastFunctions {
     }
 
     public static ScalarFunction createFunction(SqlType from, SqlType to, CastContext context) {
-        boolean usesTimeZone = (from.kind() == TypeKind.TIMESTAMPTZ) != (to.kind() == TypeKind.TIMESTAMPTZ);
+        boolean usesTimeZone = from.kind().hasTimeZone() != to.kind().hasTimeZone();
         return new ScalarFunction(
                 NAME,
                 List.of(from),

@@ -5,7 +5,6 @@ import com.google.common.reflect.Reflection;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
 import io.wharf.data.ValueSizes;
 import java.io.Serializable;
 import java.time.DateTimeException;
@@ -160,8 +159,8 @@ final class Definition {
         boolean readsTimeZone = usesTimeZone
                 && types.stream()
                         .anyMatch(type -> Objects.requireNonNullElse(type.elementType(), type)
-                                        .kind()
-                                == TypeKind.TIMESTAMPTZ);
+                                .kind()
+                                .hasTimeZone());
         Volatility volatility = readsTimeZone ? Volatility.STABLE : this.volatility;
         if (form == null) {
             return new ScalarFunction(

@@ -48,6 +48,8 @@ public final class FunctionCatalog {
         ArithmeticOperators.defineAll(SCALARS);
         TypeNameFunctions.defineAll(SCALARS);
         EnumFunctions.defineAll(SCALARS);
+        NetworkFunctions.defineAll(SCALARS);
+        RangeFunctions.defineAll(SCALARS);
         PrivilegeFunctions.defineAll(SCALARS);
         RowFunctions.defineAll(SCALARS);
         JsonPathFunctions.defineAll(SCALARS, SET_COLUMNS);

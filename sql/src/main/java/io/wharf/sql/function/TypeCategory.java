@@ -9,6 +9,8 @@ enum TypeCategory {
     BOOLEAN,
     DATETIME,
     NUMERIC,
+    NETWORK,
+    RANGE,
     PSEUDO,
     STRING,
     TIMESPAN,
@@ -28,6 +30,8 @@ enum TypeCategory {
             case TEXT, VARCHAR, CHAR, NAME -> STRING;
             case INTERVAL -> TIMESPAN;
             case UUID, BYTEA, JSON, JSONB -> USER_DEFINED;
+            case INET, CIDR -> NETWORK;
+            case INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE -> RANGE;
             case INTERNAL_CHAR -> INTERNAL;
             case UNKNOWN -> UNKNOWN;
         };
@@ -36,7 +40,7 @@ enum TypeCategory {
     /** Returns PostgreSQL's {@code typispreferred}. */
     static boolean isPreferred(SqlType type) {
         return switch (type.kind()) {
-            case BOOLEAN, DOUBLE, OID, TEXT, TIMESTAMPTZ, INTERVAL -> true;
+            case BOOLEAN, DOUBLE, OID, TEXT, TIMESTAMPTZ, INTERVAL, INET -> true;
             default -> false;
         };
     }

@@ -99,8 +99,12 @@ final class AccessParser {
 
     private @Nullable Command parseOwnerChange() {
         int startIndex = tokens.getIndex();
-        if (tokens.peek(1).matchesAny(Set.of("table", "view", "sequence")) ? tokens.accept("alter") : tokens.isAt("alter", "materialized", "view")) { SchemaSyntax.ObjectKind kind = tokens.accept("alter", "materialized", "view") ? SchemaSyntax.ObjectKind.MATERIALIZED_VIEW :
-                    SchemaSyntax.ObjectKind.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+        if (tokens.peek(1).matchesAny(Set.of("table", "view", "sequence"))
+                ? tokens.accept("alter")
+                : tokens.isAt("alter", "materialized") && tokens.peek(2).matches("view")) {
+            SchemaSyntax.ObjectKind kind = tokens.accept("alter", "materialized", "view")
+                    ? SchemaSyntax.ObjectKind.MATERIALIZED_VIEW
+                    : SchemaSyntax.ObjectKind.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
             boolean ifExists = tokens.accept("if", "exists");
             tokens.rejectFeature("a tablespace", "all");
             tokens.accept("only");

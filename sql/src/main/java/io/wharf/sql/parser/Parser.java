@@ -174,7 +174,9 @@ public final class Parser {
             return new SchemaParser(tokens, queries).parseAlter();
         } else if (tokens.accept("truncate")) {
             return new SchemaParser(tokens, queries).parseTruncate();
-        } else if (tokens.accept("refresh", "materialized", "view")) { return new SchemaParser(tokens, queries).parseRefresh(); } else if (tokens.accept("restore")) {
+        } else if (tokens.accept("refresh", "materialized", "view")) {
+            return new SchemaParser(tokens, queries).parseRefresh();
+        } else if (tokens.accept("restore")) {
             return new SchemaParser(tokens, queries).parseRestore();
         } else if (tokens.accept("comment")) {
             return new SchemaParser(tokens, queries).parseComment();

@@ -68,8 +68,10 @@ final class SchemaParser {
         if (!unlogged && tokens.accept("view")) {
             return parseView(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, false), orReplace);
         }
-        if (!orReplace && !unlogged && !temporary && tokens.accept("materialized", "view")) { return parseMaterializedView(); }
-if (!orReplace && tokens.accept("sequence")) {
+        if (!orReplace && !unlogged && !temporary && tokens.accept("materialized", "view")) {
+            return parseMaterializedView();
+        }
+        if (!orReplace && tokens.accept("sequence")) {
             return parseSequence(temporary);
         }
         if (orReplace || !tokens.accept("table")) {
@@ -86,26 +88,30 @@ if (!orReplace && tokens.accept("sequence")) {
     }
 
     private StatementSyntax parseMaterializedView() {
-boolean ifNotExists = tokens.accept("if", "not", "exists");
-SchemaSyntax.NewRelation relation = new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), false, ifNotExists);
-List<Identifier> columnNames = tokens.parseOptionalColumnNames();
-SchemaSyntax.NewRelation table = parseTableOptions(relation);
-tokens.expect("as");
-int offset = tokens.getOffset();
-QuerySyntax query = queries.parseQuery();
-String querySql = tokens.getTextSince(offset);
-return new SchemaSyntax.CreateMaterializedView(new SchemaSyntax.CreateTableAs(table, columnNames, query, parseWithData()), querySql, offset);
-}
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        SchemaSyntax.NewRelation relation =
+                new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), false, ifNotExists);
+        List<Identifier> columnNames = tokens.parseOptionalColumnNames();
+        SchemaSyntax.NewRelation table = parseTableOptions(relation);
+        tokens.expect("as");
+        int offset = tokens.getOffset();
+        QuerySyntax query = queries.parseQuery();
+        String querySql = tokens.getTextSince(offset);
+        return new SchemaSyntax.CreateMaterializedView(
+                new SchemaSyntax.CreateTableAs(table, columnNames, query, parseWithData()), querySql, offset);
+    }
 
-StatementSyntax parseRefresh() {
-// No refresh blocks readers.
-tokens.accept("concurrently");
-return new SchemaSyntax.Refresh(tokens.parseQualifiedName(), parseWithData());
-}
+    StatementSyntax parseRefresh() {
+        // No refresh blocks readers.
+        tokens.accept("concurrently");
+        return new SchemaSyntax.Refresh(tokens.parseQualifiedName(), parseWithData());
+    }
 
-private boolean parseWithData() { return tokens.accept("with", "data") || !tokens.accept("with", "no", "data"); }
+    private boolean parseWithData() {
+        return tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+    }
 
-private StatementSyntax parseSequence(boolean temporary) {
+    private StatementSyntax parseSequence(boolean temporary) {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
         SchemaSyntax.NewRelation sequence =
                 new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), temporary, ifNotExists);
@@ -158,8 +164,7 @@ private StatementSyntax parseSequence(boolean temporary) {
         tokens.expect("as");
         tokens.rejectFeature("CREATE TABLE AS EXECUTE", "execute");
         QuerySyntax query = queries.parseQuery();
-        return new SchemaSyntax.CreateTableAs(
-                table, columnNames, query, parseWithData());
+        return new SchemaSyntax.CreateTableAs(table, columnNames, query, parseWithData());
     }
 
     /** Applies ON COMMIT DROP, skips the options that only tune PostgreSQL's heap storage, and rejects the others. */
@@ -216,7 +221,9 @@ private StatementSyntax parseSequence(boolean temporary) {
             return ObjectKind.TABLE;
         } else if (tokens.accept("view")) {
             return ObjectKind.VIEW;
-        } else if (tokens.accept("materialized", "view")) { return ObjectKind.MATERIALIZED_VIEW; } else if (tokens.accept("sequence")) {
+        } else if (tokens.accept("materialized", "view")) {
+            return ObjectKind.MATERIALIZED_VIEW;
+        } else if (tokens.accept("sequence")) {
             return ObjectKind.SEQUENCE;
         }
         throw createUnknownObjectError(verb);

@@ -42,9 +42,9 @@ final class TypeParser {
             Set.of("regclass", "regtype", "regnamespace", "regrole", "regproc");
     private static final Set<String> INTERVAL_FIELDS = Set.of("year", "month", "day", "hour", "minute", "second");
     private static final Set<String> UNSUPPORTED_TYPES = Keywords.splitWords("""
-            serial serial2 serial4 serial8 smallserial bigserial timetz money bit varbit inet cidr macaddr macaddr8 xml
-            point line lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange
-            daterange int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath
+            serial serial2 serial4 serial8 smallserial bigserial timetz money bit varbit macaddr macaddr8 xml
+            point line lseg box path polygon circle tsvector tsquery numrange
+            int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath
             pg_lsn pg_snapshot txid_snapshot xid xid8 tid cid record void regclass regtype regnamespace regrole regproc
             regprocedure regoper regoperator regconfig regdictionary regcollation int2vector oidvector aclitem unknown""");
 

@@ -40,7 +40,10 @@ public sealed interface Expression {
         /** A byte array is equal only to itself, so each one is wrapped. */
         private @Nullable Object getComparableValue() {
             SqlType elementType = type.elementType();
-            if (elementType != null && elementType.kind() == TypeKind.BYTEA && value instanceof List<?> elements) {
+            if (elementType != null
+                    && (elementType.kind() == TypeKind.BYTEA
+                            || elementType.kind().isEncoded())
+                    && value instanceof List<?> elements) {
                 return elements.stream()
                         .map(element -> new Constant(elementType, element))
                         .toList();

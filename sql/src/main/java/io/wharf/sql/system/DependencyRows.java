@@ -60,7 +60,10 @@ final class DependencyRows {
                 table.columns().forEach(column -> addColumn(table, column));
                 table.checks().forEach(check -> addCheck(table, check));
                 table.indexes().forEach(index -> addIndex(table, index));
-                addPrimaryKey(table); if (table.describeAsView() instanceof ViewDefinition view) { addView(view); }
+                addPrimaryKey(table);
+                if (table.describeAsView() instanceof ViewDefinition view) {
+                    addView(view);
+                }
                 catalog.listReferences(table.id()).forEach(this::addForeignKey);
             }
         }

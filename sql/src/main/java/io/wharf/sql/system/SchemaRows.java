@@ -269,7 +269,14 @@ final class SchemaRows {
                                 table.columns(),
                                 Map.of("size_bytes", sizeBytes, "sequence_names", listSequenceNames(table)))
                         .putAll(Map.of(
-                                "relhasrules", table.materialization() != null, "relispopulated", table.materialization() == null || table.materialization().isPopulated(), "relkind", table.materialization() == null ? "r" : "m", "relam",
+                                "relhasrules",
+                                table.materialization() != null,
+                                "relispopulated",
+                                table.materialization() == null
+                                        || table.materialization().isPopulated(),
+                                "relkind",
+                                table.materialization() == null ? "r" : "m",
+                                "relam",
                                 HEAP_METHOD_OID,
                                 "relreplident",
                                 "d",
@@ -283,7 +290,10 @@ final class SchemaRows {
                 for (ColumnDefinition column : table.columns()) {
                     addColumnConstraints(table, column);
                 }
-                table.checks().forEach(check -> addCheck(table, check)); if (table.describeAsView() instanceof ViewDefinition view) { addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid)); }
+                table.checks().forEach(check -> addCheck(table, check));
+                if (table.describeAsView() instanceof ViewDefinition view) {
+                    addRow("pg_rewrite", Map.of("oid", oids.getRuleOid(view), "ev_class", oid));
+                }
                 catalog.listReferences(table.id()).stream()
                         .filter(reference -> reference.child().id() == table.id())
                         .forEach(this::addForeignKey);

@@ -34,6 +34,7 @@ public final class SystemRows {
             "pg_sequence",
             "pg_enum",
             "pg_type",
+            "pg_range",
             "pg_proc",
             "wharf_objects");
 
@@ -99,6 +100,7 @@ public final class SystemRows {
 
     private List<Map<String, Object>> listBuiltInRows(String tableName) {
         return switch (tableName) {
+            case "pg_range" -> TypeRows.listRangeRows();
             case "pg_type" -> {
                 long ownerOid = ObjectIdentifiers.hashName(
                         cluster.getSchemaOwnership(SystemCatalog.CATALOG_SCHEMA).ownerName());

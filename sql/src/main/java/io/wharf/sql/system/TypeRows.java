@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The rows of {@code pg_type}. */
 final class TypeRows {
@@ -32,7 +33,7 @@ final class TypeRows {
     static String getStorage(SqlType type) {
         return type.kind().getStorageLength() > 0 || type.name() != null
                 ? "p"
-                : type.kind() == TypeKind.NUMERIC ? "m" : "x";
+                : type.kind() == TypeKind.NUMERIC || type.kind().isNetworkAddress() ? "m" : "x";
     }
 
     /** Returns the default {@code sql}, with a cast to {@code type} if it is a quoted literal. */
@@ -72,6 +73,14 @@ final class TypeRows {
         return rows;
     }
 
+    static List<Map<String, Object>> listRangeRows() {
+        return Stream.of(TypeKind.values())
+                .flatMap(kind -> Stream.ofNullable(kind.findBoundKind())
+                        .map(bound -> Map.<String, Object>of(
+                                "rngtypid", kind.getOid(), "rngsubtype", bound.getOid(), "rngmultitypid", 0)))
+                .toList();
+    }
+
     /** Adds the rows of {@code type} and of its array type. */
     private static void addType(List<Map<String, Object>> rows, String name, SqlType type, int arrayOid) {
         Map<String, Object> row = createRow(name, name, type);
@@ -84,6 +93,9 @@ final class TypeRows {
         Map<String, Object> row = new HashMap<>();
         row.put("oid", type.getClientOid());
         row.put("typname", name);
+        if (type.kind().findBoundKind() != null) {
+            row.put("typtype", "r");
+        }
         row.put("typlen", type.kind().getStorageLength());
         row.put("typcategory", getCategory(type.kind()));
         row.put("typelem", type.elementType() == null ? 0 : type.elementType().getClientOid());
@@ -102,6 +114,8 @@ final class TypeRows {
             case TEXT, VARCHAR, CHAR, NAME -> "S";
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
             case INTERVAL -> "T";
+            case INET, CIDR -> "I";
+            case INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE -> "R";
             case INTERNAL_CHAR -> "Z";
             default -> "U";
         };

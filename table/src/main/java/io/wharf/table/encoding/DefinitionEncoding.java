@@ -1,8 +1,6 @@
 package io.wharf.table.encoding;
 
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import io.wharf.data.Materialization;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
@@ -10,6 +8,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.Materialization;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Converts types, relation definitions and schema changes to and from their stored records. */
 public final class DefinitionEncoding {
@@ -73,13 +73,27 @@ public final class DefinitionEncoding {
             case UserObject object -> UserObjectEncoding.encodeObject(object, builder);
             case SequenceDefinition sequence ->
                 SequenceEncoding.encodeSequence(sequence, builder.clearColumns().getSequenceBuilder());
-            case ViewDefinition view -> encodeView(view, builder.getViewBuilder()); } return builder.build(); }
+            case ViewDefinition view -> encodeView(view, builder.getViewBuilder());
+        }
+        return builder.build();
+    }
 
-private static void encodeView(ViewDefinition view, RelationRecord.View.Builder builder) {
-builder.setQuerySql(view.querySql()).addAllOptions(view.options().stream().map(Enum::name).sorted().toList()).addAllDependencies(Lists.transform(view.dependencies(), DefinitionEncoding::encodeDependency)); }
+    private static void encodeView(ViewDefinition view, RelationRecord.View.Builder builder) {
+        builder.setQuerySql(view.querySql())
+                .addAllOptions(view.options().stream().map(Enum::name).sorted().toList())
+                .addAllDependencies(Lists.transform(view.dependencies(), DefinitionEncoding::encodeDependency));
+    }
 
-private static @Nullable Materialization decodeMaterialization(RelationRecord.Table table) {
-return table.hasQuery() ? new Materialization(table.getQuery().getQuerySql(), table.getQuery().getDependenciesList().stream().map(DefinitionEncoding::decodeDependency).toList(), table.getIsPopulated()) : null; }
+    private static @Nullable Materialization decodeMaterialization(RelationRecord.Table table) {
+        return table.hasQuery()
+                ? new Materialization(
+                        table.getQuery().getQuerySql(),
+                        table.getQuery().getDependenciesList().stream()
+                                .map(DefinitionEncoding::decodeDependency)
+                                .toList(),
+                        table.getIsPopulated())
+                : null;
+    }
 
     public static RelationDefinition decodeRelation(RelationRecord relation) {
         if (relation.hasSequence()) {
@@ -111,7 +125,8 @@ return table.hasQuery() ? new Materialization(table.getQuery().getQuerySql(), ta
                     Map.copyOf(relation.getCommentsMap()),
                     relation.getTable().getForeignKeysList().stream()
                             .map(ForeignKeyEncoding::decodeKey)
-                            .toList(), decodeMaterialization(relation.getTable()));
+                            .toList(),
+                    decodeMaterialization(relation.getTable()));
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -134,8 +149,13 @@ return table.hasQuery() ? new Materialization(table.getQuery().getQuerySql(), ta
         if (table.keyName() != null) {
             builder.setKeyName(table.keyName());
         }
-        if (table.materialization() != null) { encodeView((ViewDefinition) table.describeAsView(), builder.setIsPopulated(table.materialization().isPopulated()).getQueryBuilder()); }
-table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
+        if (table.materialization() != null) {
+            encodeView(
+                    (ViewDefinition) table.describeAsView(),
+                    builder.setIsPopulated(table.materialization().isPopulated())
+                            .getQueryBuilder());
+        }
+        table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
         table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));
         table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
         table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));

@@ -60,7 +60,20 @@ final class ParquetTypes {
         }
         TimeUnit microseconds = TimeUnit.MICROS(new MicroSeconds());
         return switch (type.kind()) {
-            case BOOLEAN, INTEGER, BIGINT, OID, REAL, DOUBLE, BYTEA -> element;
+            case BOOLEAN,
+                    INTEGER,
+                    BIGINT,
+                    OID,
+                    REAL,
+                    DOUBLE,
+                    BYTEA,
+                    INET,
+                    CIDR,
+                    INT4RANGE,
+                    INT8RANGE,
+                    DATERANGE,
+                    TSRANGE,
+                    TSTZRANGE -> element;
             case SMALLINT -> element.setConverted_type(ConvertedType.INT_16);
             case DATE -> element.setConverted_type(ConvertedType.DATE);
             case NUMERIC ->

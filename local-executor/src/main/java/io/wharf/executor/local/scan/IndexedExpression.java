@@ -101,7 +101,7 @@ record IndexedExpression(Symbol argument, Expression body) implements ColumnFunc
                         // As in PostgreSQL, these are immutable although a zone abbreviation depends on the session's
                         // zone.
                         && Stream.concat(function.argumentTypes().stream(), Stream.of(function.resultType()))
-                                .noneMatch(type -> type.kind() == TypeKind.TIMESTAMPTZ)
+                                .noneMatch(type -> type.kind().hasTimeZone())
                         && arguments.stream()
                                 .allMatch(operand -> isImmutable(operand)
                                         || (operand instanceof Expression.Parameter

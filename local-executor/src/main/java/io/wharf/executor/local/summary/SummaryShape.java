@@ -256,7 +256,8 @@ record SummaryShape(
             return function.volatility() == Volatility.IMMUTABLE
                     || (function.volatility() == Volatility.STABLE
                             && !function.name().equals("age")
-                            && function.argumentTypes().stream().anyMatch(type -> type.kind() == TypeKind.TIMESTAMPTZ));
+                            && function.argumentTypes().stream()
+                                    .anyMatch(type -> type.kind().hasTimeZone()));
         }
 
         /** A text that is cast to a date or time can be {@code now}. */
