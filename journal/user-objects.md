@@ -14,3 +14,7 @@ no files, and that `RENAME VALUE` would rewrite tables, so it is refused while t
 
 **A materialized view is a table with a query.** A table and a hidden view would need no new field, but owners, renames and drops would have to keep both in step.
 `REFRESH` is the rewrite that `ALTER COLUMN TYPE` uses.
+
+**A partition is an empty table that redirects to its parent.** Separate storage would multiply tails, key indexes and small files, and file statistics already
+prune by time. As a table, a partition has an owner, grants, comments and dependent views without new code. Adding or dropping one makes a new version of the
+parent's definition, so a concurrent insert binds again.

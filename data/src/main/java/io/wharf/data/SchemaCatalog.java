@@ -1,6 +1,9 @@
 package io.wharf.data;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,5 +67,21 @@ public interface SchemaCatalog {
     /** Returns the functions named {@code functionName} in all schemas. */
     default List<FunctionDefinition> listFunctions(String functionName) {
         return FunctionDefinition.indexFunctions(this).get(functionName);
+    }
+
+    /** Returns the partitions of the table {@code parentId}. */
+    default List<TableDefinition> listPartitions(long parentId) {
+        return Streams.stream(Iterables.filter(getRelations(), TableDefinition.class))
+                .filter(table ->
+                        table.variant() instanceof TableVariant.Partition partition && partition.parentId() == parentId)
+                .sorted(Comparator.comparing(TableDefinition::name))
+                .toList();
+    }
+
+    /** Returns the table that stores the rows of {@code table}: its parent if it is a partition, and otherwise itself. */
+    default TableDefinition getStorageTable(TableDefinition table) {
+        return table.variant() instanceof TableVariant.Partition partition
+                ? (TableDefinition) findRelation(partition.parentId()).orElseThrow()
+                : table;
     }
 }

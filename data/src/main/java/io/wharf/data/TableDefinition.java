@@ -30,7 +30,7 @@ public record TableDefinition(
         List<IndexDefinition> indexes,
         Map<Integer, String> comments,
         List<ForeignKey> foreignKeys,
-        @Nullable Materialization materialization)
+        @Nullable TableVariant variant)
         implements RelationDefinition {
     public TableDefinition(
             long id,
@@ -171,7 +171,7 @@ public record TableDefinition(
                 indexes,
                 newComments,
                 foreignKeys,
-                materialization);
+                variant);
     }
 
     public TableDefinition withIdentities(List<Identity> newIdentities) {
@@ -188,7 +188,7 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                materialization);
+                variant);
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
@@ -205,7 +205,7 @@ public record TableDefinition(
                 newIndexes,
                 comments,
                 foreignKeys,
-                materialization);
+                variant);
     }
 
     public TableDefinition withForeignKeys(List<ForeignKey> newKeys) {
@@ -222,7 +222,7 @@ public record TableDefinition(
                 indexes,
                 comments,
                 newKeys,
-                materialization);
+                variant);
     }
 
     public TableDefinition withId(long newId) {
@@ -239,7 +239,7 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                materialization);
+                variant);
     }
 
     /** The primary key keeps its name. */
@@ -258,7 +258,7 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                materialization);
+                variant);
     }
 
     /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads, and of the generated ones. */
@@ -271,7 +271,7 @@ public record TableDefinition(
         return columnIds;
     }
 
-    public TableDefinition withMaterialization(Materialization newMaterialization) {
+    public TableDefinition withVariant(TableVariant newVariant) {
         return new TableDefinition(
                 id,
                 schemaName,
@@ -285,14 +285,26 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                newMaterialization);
+                newVariant);
     }
 
     @Override
     public RelationDefinition describeAsView() {
-        return materialization == null
+        return !(variant instanceof Materialization materialization)
                 ? this
                 : new ViewDefinition(
                         id, schemaName, name, columns, materialization.querySql(), materialization.dependencies());
+    }
+
+    public boolean isMaterializedView() {
+        return variant instanceof Materialization;
+    }
+
+    public boolean isPartitioned() {
+        return variant instanceof TableVariant.PartitionKey;
+    }
+
+    public boolean isPartition() {
+        return variant instanceof TableVariant.Partition;
     }
 }

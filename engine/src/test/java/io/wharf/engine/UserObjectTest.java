@@ -3,8 +3,11 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -105,5 +108,54 @@ class UserObjectTest extends AccessTestBase {
         assertThat(local.queryValue("SELECT count(*) FROM copied WHERE id > 0")).isEqualTo("50000");
         local.execute("COMMIT");
         assertThat(local.queryValue("SELECT count(*) FROM copied WHERE id > 0")).isEqualTo("49999");
+    }
+
+    @Test
+    void droppedPartitionLeavesNoRowOfAConcurrentInsert() {
+        String createSql =
+                "CREATE TABLE low PARTITION OF events FOR VALUES FROM (0) TO (100000); INSERT INTO low SELECT generate_series(1, 50000)";
+        local.execute(
+                "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE high PARTITION OF events FOR VALUES FROM (100000) TO (MAXVALUE); "
+                        + createSql);
+        remote.execute("BEGIN; INSERT INTO events VALUES (0)");
+        local.execute("DROP TABLE low");
+        assertThatThrownBy(() -> remote.execute("COMMIT")).isInstanceOf(WharfException.class);
+
+        local.execute(createSql);
+        remote.execute("BEGIN; DROP TABLE low");
+        local.execute("INSERT INTO events VALUES (0), (100000)");
+        remote.expectError("COMMIT", "40001");
+
+        runDuringInserts("DROP TABLE low", "events");
+        assertThat(local.queryValue("SELECT array_agg(id)::text FROM events")).isEqualTo("{100000}");
+    }
+
+    /** Runs {@code sql} while another session inserts ids from 50,001 on, and returns the number of acknowledged inserts. */
+    @CanIgnoreReturnValue
+    private int runDuringInserts(String sql, String tableName) {
+        CompletableFuture<?> statement =
+                CompletableFuture.runAsync(() -> remote.execute(sql), Thread::startVirtualThread);
+        int rowCount = 0;
+        while (!statement.isDone()) {
+            try {
+                local.execute("INSERT INTO %s VALUES (%d)".formatted(tableName, 50_001 + rowCount));
+                rowCount++;
+            } catch (WharfException error) {
+                assertThat(error.getSqlState()).isIn(SqlState.CHECK_VIOLATION, SqlState.SERIALIZATION_FAILURE);
+            }
+        }
+        statement.join();
+        return rowCount;
+    }
+
+    @Test
+    void attachKeepsTheRowOfAConcurrentInsert() {
+        local.execute(
+                "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE staged AS SELECT generate_series(1, 50000) AS id");
+        remote.execute("BEGIN; ALTER TABLE events ATTACH PARTITION staged DEFAULT");
+        local.execute("INSERT INTO staged VALUES (0)");
+        remote.expectError("COMMIT", "40001");
+        int rowCount = runDuringInserts("ALTER TABLE events ATTACH PARTITION staged DEFAULT", "staged");
+        assertThat(local.queryValue("SELECT count(*) FROM events")).isEqualTo(Integer.toString(50_001 + rowCount));
     }
 }

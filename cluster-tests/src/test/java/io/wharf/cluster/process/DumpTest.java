@@ -120,6 +120,28 @@ class DumpTest {
     }
 
     @Test
+    void partitionedTableReturnsFromWharfUnchanged() {
+        Target source = postgresSource.createDatabase();
+        source.runClient("psql", "-Xc", """
+    CREATE TABLE sites (id int PRIMARY KEY);
+    CREATE TABLE visits (id bigserial, day date, site_id int REFERENCES sites, code text CHECK (code <> ''),
+        PRIMARY KEY (id, day), UNIQUE (code, day)) PARTITION BY RANGE (day);
+    CREATE TABLE visits_2024 PARTITION OF visits FOR VALUES FROM ('2024-01-01') TO ('2025-01-01');
+    CREATE TABLE other_visits PARTITION OF visits DEFAULT;
+    CREATE INDEX ON visits (site_id);
+    GRANT SELECT ON visits_2024 TO dump_owner;
+    INSERT INTO visits (day) VALUES ('2024-05-01'), ('2023-05-01')""");
+        Target wharf =
+                copyDatabase(copyDatabase(source, wharfSource, "directory", "--jobs=3"), wharfSource, "plain", "");
+        Target returned = copyDatabase(wharf, postgresSource, "plain", "");
+        returned.runClient("psql", "-Xc", "ALTER SCHEMA public OWNER TO pg_database_owner");
+        assertThat(returned.runClient("pg_dump", "--restrict-key=key").lines().toList())
+                .containsExactlyElementsOf(source.runClient("pg_dump", "--restrict-key=key")
+                        .lines()
+                        .toList());
+    }
+
+    @Test
     void restoreReplacesObjectsOrTheWholeDatabase() {
         Target wharf = wharfSource.createDatabase();
         wharf.runScript(SCRIPT_DIRECTORY.resolve("schema.sql"));

@@ -282,6 +282,11 @@ final class AccessEditPlanner {
                     .map(RelationDefinition::id)
                     .toList());
         }
+        if (relationIds.stream()
+                .anyMatch(id -> catalog.findRelation(id).orElse(null) instanceof TableDefinition table
+                        && !relationIds.contains(catalog.getStorageTable(table).id()))) {
+            throw WharfException.createUnsupported("DROP OWNED of a partition without its table");
+        }
         relationIds.forEach(id -> drops.add(new SchemaChange.DropRelation(id)));
         schemaNames.forEach(name -> drops.add(new SchemaChange.DropSchema(name)));
     }
@@ -337,7 +342,7 @@ final class AccessEditPlanner {
         checker.requireSchemaUsage(relation);
         if ((kind == SchemaSyntax.ObjectKind.TABLE && relation instanceof UserObject)
                 || (kind == SchemaSyntax.ObjectKind.MATERIALIZED_VIEW
-                        && !(relation instanceof TableDefinition table && table.materialization() != null))
+                        && !(relation instanceof TableDefinition table && table.isMaterializedView()))
                 || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
                 || (kind == SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))) {
             throw new WharfException(

@@ -61,7 +61,7 @@ final class StatementChecker {
 
     void checkStatement(BoundStatement statement) {
         if (statement.command() instanceof Command.RewriteTable(var _, Write insert)
-                && insert.table().materialization() != null
+                && insert.table().isMaterializedView()
                 && !isDirectOwner(insert.table())
                 && CommandQueries.callsFunction(insert, USER_DEPENDENT_FUNCTIONS)) {
             throw WharfException.createUnsupported(

@@ -48,7 +48,7 @@ final class SchemaFeatures {
             features.add(FormatFeature.ENCODED_TYPES);
         }
         if (relation instanceof UserObject
-                || (relation instanceof TableDefinition table && table.materialization() != null)
+                || (relation instanceof TableDefinition table && table.variant() != null)
                 || relation.columns().stream().anyMatch(column -> column.generation() != null)) {
             features.add(FormatFeature.USER_OBJECTS);
         }

@@ -4,7 +4,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A dotted name. {@code offset}, here and in all syntax nodes, is the index of its first character in the source. */
-public record QualifiedName(List<String> parts, int offset) {
+public record QualifiedName(List<String> parts, int offset, boolean followsOnly) {
+    public QualifiedName(List<String> parts, int offset) {
+        this(parts, offset, false);
+    }
+
     public String getLastPart() {
         return parts.getLast();
     }

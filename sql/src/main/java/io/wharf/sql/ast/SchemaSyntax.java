@@ -33,6 +33,19 @@ public sealed interface SchemaSyntax extends StatementSyntax {
 
     record CreateMaterializedView(CreateTableAs table, String querySql, int queryOffset) implements SchemaSyntax {}
 
+    record CreatePartitionedTable(CreateTable table, String columnName, boolean isRange) implements SchemaSyntax {}
+
+    /** CREATE TABLE ... PARTITION OF, or else ATTACH PARTITION. The default partition has no {@code values}. */
+    record AddPartition(
+            NewRelation partition,
+            boolean isNew,
+            QualifiedName parentName,
+            boolean isRange,
+            List<ExpressionSyntax> values)
+            implements SchemaSyntax {}
+
+    record AttachIndex(QualifiedName parentName) implements SchemaSyntax {}
+
     record Refresh(QualifiedName name, boolean withData) implements SchemaSyntax {}
 
     /** An expression with its source text. */

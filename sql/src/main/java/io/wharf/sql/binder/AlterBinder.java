@@ -133,7 +133,7 @@ final class AlterBinder {
     }
 
     private TableDefinition alterColumns(RelationDefinition relation, List<SchemaSyntax.Alteration> alterations) {
-        if (!(relation instanceof TableDefinition table) || table.materialization() != null) {
+        if (!(relation instanceof TableDefinition table) || table.isMaterializedView()) {
             throw WharfException.createUnsupported("altering the columns of a view or sequence");
         }
         TableBuilder builder = new TableBuilder(context, table);

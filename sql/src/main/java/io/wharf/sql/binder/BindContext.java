@@ -242,6 +242,9 @@ final class BindContext {
     }
 
     Plan.TableScan createScan(TableDefinition table, boolean withRowAddress) {
+        if (table.isPartition()) {
+            throw WharfException.createUnsupported("this use of a partition").withHint("Name its partitioned table.");
+        }
         chargeNodes(table.columns().size());
         scannedTableIds.add(table.id());
         scans.add(new Plan.TableScan(

@@ -84,7 +84,7 @@ public final class Binder {
     }
 
     private static Command bindCommand(BindContext context, StatementSyntax syntax) {
-        return switch (syntax) {
+        Command command = switch (syntax) {
             case QuerySyntax query
             when CommonTables.hasWrites(query.with()) ->
                 CommonTables.bindCompoundWrite(
@@ -139,11 +139,18 @@ public final class Binder {
             case SchemaSyntax.ObjectStatement(ObjectSyntax statement) ->
                 new ObjectBinder(context).bindStatement(statement);
             case SchemaSyntax.CreateMaterializedView create -> new MaterializedViews(context).bindCreate(create);
+            case SchemaSyntax.CreatePartitionedTable create -> new PartitionBinder(context).bindCreate(create);
+            case SchemaSyntax.AddPartition add -> new PartitionBinder(context).bindAdd(add);
+            // The index of a partitioned table already covers all partitions.
+            case SchemaSyntax.AttachIndex _ -> new Command.ChangeSchema("ALTER INDEX", List.of(), List.of());
             case SchemaSyntax.Refresh refresh -> new MaterializedViews(context).bindRefresh(refresh);
             case SchemaSyntax.Drop drop -> new DropBinder(context).bindDrop(drop);
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);
         };
+        return syntax instanceof SchemaSyntax && !(syntax instanceof SchemaSyntax.AddPartition)
+                ? new PartitionChanges(context).completeCommand(command)
+                : command;
     }
 
     private static Command.Query bindArguments(BindContext context, StatementSyntax.ExecuteStatement execute) {

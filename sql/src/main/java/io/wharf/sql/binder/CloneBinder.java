@@ -45,6 +45,9 @@ final class CloneBinder {
         TableDefinition source = clone.source() instanceof TableSyntax.PastTable past
                 ? resolvePastTable(past, "CLONE").getScannedDefinition()
                 : resolveCurrentTable((TableSyntax.NamedTable) clone.source());
+        if (source.isPartition()) {
+            throw WharfException.createUnsupported("CLONE of a partition");
+        }
         CreateBinder creator = new CreateBinder(context);
         TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
         return new Command.CloneTable(
@@ -56,11 +59,11 @@ final class CloneBinder {
     Command bindRestore(SchemaSyntax.RestoreTable restore) {
         PastTable source = resolvePastTable(restore.source(), RESTORE_TAG);
         TableDefinition past = source.definition();
-        DropBinder.checkKind(past, SchemaSyntax.ObjectKind.TABLE);
+        checkRestorable(past);
         RelationDefinition current =
                 catalog.findRelation(past.schemaName(), past.name()).orElse(null);
         if (current instanceof TableDefinition table && (table.id() == past.id() || isRecreation(table, source))) {
-            DropBinder.checkKind(table, SchemaSyntax.ObjectKind.TABLE);
+            checkRestorable(table);
             checkNotShadowed(restore.source().name(), table);
             checkViews(past, table);
             List<SchemaChange> changes = new ArrayList<>(List.of(
@@ -258,6 +261,13 @@ final class CloneBinder {
                                             .formatted(past.name(), view.name(), column.name()));
                         });
             }
+        }
+    }
+
+    private static void checkRestorable(TableDefinition table) {
+        if (table.variant() != null) {
+            throw WharfException.createUnsupported("RESTORE of a materialized view, partitioned table or partition")
+                    .withHint("Use CREATE TABLE ... CLONE with AS OF.");
         }
     }
 }

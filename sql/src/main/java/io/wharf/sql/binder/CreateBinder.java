@@ -275,7 +275,7 @@ final class CreateBinder {
                 plan,
                 DeclaredTypes.createForResult(context, plan)));
         Command.ChangeSchema change = createRelation(
-                table.materialization() == null ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
+                !table.isMaterializedView() ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
                 table,
                 create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();

@@ -9,6 +9,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableVariant;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
@@ -44,8 +45,7 @@ final class DropBinder {
 
     static ObjectKind getKind(RelationDefinition relation) {
         return switch (relation) {
-            case TableDefinition table ->
-                table.materialization() == null ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
+            case TableDefinition table -> !table.isMaterializedView() ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
             case ViewDefinition _ -> ObjectKind.VIEW;
             case SequenceDefinition _ -> ObjectKind.SEQUENCE;
             case TypeDefinition type -> type.base() == null ? ObjectKind.TYPE : ObjectKind.DOMAIN;
@@ -160,6 +160,15 @@ final class DropBinder {
                     .dropSequences(
                             named.stream().map(SequenceDefinition.class::cast).toList(), drop.cascade());
         }
+        for (RelationDefinition relation : List.copyOf(named)) {
+            if (relation instanceof TableDefinition table && table.isPartitioned()) {
+                for (TableDefinition partition : catalog.listPartitions(table.id())) {
+                    if (named.add(partition)) {
+                        context.getCascadedRelationIds().add(partition.id());
+                    }
+                }
+            }
+        }
         List<RelationDefinition> closure = addDependentViews(catalog, List.copyOf(named));
         String subject = named.stream().map(DropBinder::describeRelation).collect(Collectors.joining(", "));
         List<SchemaChange> changes = new ArrayList<>(dropDependents(
@@ -174,6 +183,9 @@ final class DropBinder {
                 .distinct()
                 .toList();
         tables.forEach(table -> checkKind(table, ObjectKind.TABLE));
+        truncate.names()
+                .forEach(name ->
+                        Partitions.rejectOnly(name, context.getRelations().resolveRelation(name)));
         List<SchemaChange> changes = new ArrayList<>();
         for (RelationDefinition relation :
                 ForeignKeyChanges.addTruncatedChildren(catalog, tables, truncate.cascade())) {
@@ -195,6 +207,9 @@ final class DropBinder {
     }
 
     private static boolean dependsOn(RelationDefinition relation, RelationDefinition source) {
+        if (relation instanceof TableDefinition table && table.variant() instanceof TableVariant.Partition partition) {
+            return partition.parentId() == source.id();
+        }
         return source instanceof UserObject
                 ? getKind(relation) != ObjectKind.TABLE
                         && ObjectReferences.listIds(relation).contains(source.id())

@@ -79,6 +79,9 @@ record ForeignKeyBinder(BindContext context, TableBuilder builder) {
         }
         RelationDefinition parent = context.getRelations().resolveRelation(name);
         DropBinder.checkKind(parent, SchemaSyntax.ObjectKind.TABLE);
+        if (((TableDefinition) parent).isPartition()) {
+            throw WharfException.createUnsupported("a foreign key to a partition");
+        }
         if (SystemCatalog.isTemporarySchema(parent.schemaName())
                 != SystemCatalog.isTemporarySchema(child.schemaName())) {
             throw new WharfException(

@@ -182,11 +182,22 @@ final class FromBinder {
         RelationResolver relations = context.getRelations();
         RelationDefinition relation = relations.resolveTarget(name, SchemaSyntax.ObjectKind.TABLE);
         relations.recordReference(table, relation);
+        Partitions.rejectOnly(name, relation);
         Plan.TableScan lockedScan = context.getLockedScans().get(table);
         BoundQuery scan = switch (relation) {
             case TableDefinition _
             when lockedScan != null ->
                 readVisibleRows(lockedScan.table(), lockedScan, Privilege.SELECT, Privilege.UPDATE);
+            case TableDefinition partition
+            when partition.isPartition() -> {
+                Partitions partitions = Partitions.of(context, partition);
+                BoundQuery rows =
+                        readVisibleRows(partition, context.createScan(partitions.parent(), false), Privilege.SELECT);
+                yield BoundQuery.of(
+                        new Plan.SecurityBarrier(SelectBinder.createFilter(
+                                rows.input(), partitions.createCondition(partition, rows.outputs()))),
+                        List.of());
+            }
             case TableDefinition definition ->
                 SystemCatalog.isSystemSchema(definition.schemaName())
                         ? BoundQuery.of(context.createSystemScan(definition), List.of())

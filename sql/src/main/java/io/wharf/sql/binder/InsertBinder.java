@@ -266,6 +266,9 @@ final class InsertBinder {
                         ComparisonOperator.GREATER, new Expression.IsNull(proposedRow.get(index)), Expressions.TRUE));
             }
         }
+        if (target.isPartition()) {
+            errorTests.add(new Expression.Not(target.testPartition(proposedRow)));
+        }
         if (Checks.hasTests(table)) {
             errorTests.add(failsCheck);
         }

@@ -30,7 +30,7 @@ record MaterializedViews(BindContext context) {
                 throw WharfException.createUnsupported(
                         "a parameter, AS OF or a temporary relation in a materialized view");
             }
-            return table.withMaterialization(new Materialization(
+            return table.withVariant(new Materialization(
                     context.getZonedLiterals().finishRecording(create.querySql(), create.queryOffset()),
                     context.getRelations().getDependencies().listDependencies(),
                     create.table().withData()));
@@ -42,7 +42,7 @@ record MaterializedViews(BindContext context) {
         DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.MATERIALIZED_VIEW);
         ViewDefinition view = (ViewDefinition) relation.describeAsView();
         TableDefinition table = ((TableDefinition) relation)
-                .withMaterialization(new Materialization(view.querySql(), view.dependencies(), refresh.withData()));
+                .withVariant(new Materialization(view.querySql(), view.dependencies(), refresh.withData()));
         List<SchemaChange> changes = new ArrayList<>(List.of(new SchemaChange.TruncateTable(table.id())));
         if (!table.equals(relation)) {
             changes.add(new SchemaChange.AlterRelation(table));
@@ -62,8 +62,9 @@ record MaterializedViews(BindContext context) {
     /** Throws 55000 if the bound statement would read a materialized view that has no data. */
     void checkPopulated() {
         for (Plan.TableScan scan : context.getScans()) {
-            Materialization materialization = scan.table().materialization();
-            if (materialization != null && !materialization.isPopulated() && !context.isDefinitionOnly()) {
+            if (scan.table().variant() instanceof Materialization materialization
+                    && !materialization.isPopulated()
+                    && !context.isDefinitionOnly()) {
                 throw new WharfException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "materialized view \"%s\" has not been populated"

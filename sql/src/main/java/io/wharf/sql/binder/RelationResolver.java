@@ -201,7 +201,8 @@ final class RelationResolver {
     TableDefinition resolveWrittenTable(QualifiedName name) {
         RelationDefinition relation = resolveRelation(name);
         checkUserSchema(relation.schemaName());
-        if (relation instanceof TableDefinition table && table.materialization() == null) {
+        Partitions.rejectOnly(name, relation);
+        if (relation instanceof TableDefinition table && !table.isMaterializedView()) {
             return table;
         } else if (!(relation instanceof ViewDefinition)) {
             DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.TABLE);

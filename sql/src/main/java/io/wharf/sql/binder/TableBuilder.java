@@ -83,7 +83,7 @@ final class TableBuilder {
                 List.copyOf(indexes),
                 Map.copyOf(comments),
                 List.copyOf(foreignKeys),
-                original.materialization());
+                original.variant());
         new GeneratedColumns(context, table).checkKeys();
         return table;
     }

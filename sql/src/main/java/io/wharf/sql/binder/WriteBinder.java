@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.QuerySyntax;
@@ -61,6 +62,8 @@ final class WriteBinder {
         Operation operation = switch (syntax.operation()) {
             case WriteSyntax.Insert insert ->
                 new InsertBinder(context, target, scope).bindInsert(insert, syntax.returning());
+            case WriteSyntax.Merge _
+            when target.isPartition() -> throw WharfException.createUnsupported("MERGE into a partition");
             case WriteSyntax.Merge merge ->
                 new MergeBinder(context, target, scope, merge).bindMerge(syntax.returning());
             case WriteSyntax.Update update ->
@@ -159,7 +162,7 @@ final class WriteBinder {
         Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(update.where(), "WHERE");
         List<Privilege> commands = target.listPolicyCommands(deletes ? Privilege.DELETE : Privilege.UPDATE);
-        Plan visibleRows = target.getPolicies().filterScan(scan, commands);
+        Plan visibleRows = target.filterPartition(target.getPolicies().filterScan(scan, commands), oldRow);
         target.setNewRowTest(row -> target.getPolicies().testNewRow(commands, row));
         Plan rows = SelectBinder.createFilter(
                 update.from().isEmpty() ? visibleRows : FromBinder.createCrossJoin(visibleRows, others.plan()),

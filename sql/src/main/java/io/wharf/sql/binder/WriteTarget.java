@@ -53,6 +53,10 @@ final class WriteTarget {
 
     private final BindContext context;
     private final TableDefinition table;
+
+    /** The same, or the partition of it that the statement names. */
+    private final TableDefinition namedTable;
+
     private final TableSyntax.@Nullable Alias alias;
     private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
     private Map<Integer, Expression> inheritedValues = Map.of();
@@ -67,7 +71,8 @@ final class WriteTarget {
     WriteTarget(BindContext context, TableDefinition table, TableSyntax.@Nullable Alias alias) {
         this.policies = TablePolicies.createExempt(context, table);
         this.context = context;
-        this.table = table;
+        this.table = context.getEnvironment().catalog().getStorageTable(table);
+        this.namedTable = table;
         this.alias = alias;
     }
 
@@ -119,7 +124,7 @@ final class WriteTarget {
         List<Field> fields = createFields(row);
         return alias != null
                 ? Namespace.of(alias.name(), fields)
-                : Namespace.of(new Namespace.Relation(table.name(), table.schemaName(), fields, List.of()));
+                : Namespace.of(new Namespace.Relation(namedTable.name(), namedTable.schemaName(), fields, List.of()));
     }
 
     Namespace nameRow(String relationName, List<Expression> row) {
@@ -361,7 +366,7 @@ final class WriteTarget {
 
     /** Makes the flag of each inserted row depend on the table's row security and CHECK constraints. */
     private RowChange addChecks(RowChange change) {
-        if ((!Checks.hasTests(table) && !policies.isRestricted())
+        if ((!Checks.hasTests(table) && !table.isPartitioned() && !policies.isRestricted())
                 || change.insertsRow().equals(Expressions.FALSE)) {
             return change;
         }
@@ -376,6 +381,9 @@ final class WriteTarget {
         Expression test = selectValue(
                 List.of(new Expression.When(newRowTest.apply(row), Checks.createTest(context, table, row, nullTests))),
                 Expressions.FALSE);
+        if (table.isPartitioned()) {
+            test = selectValue(List.of(new Expression.When(testPartition(row), test)), Expressions.FALSE);
+        }
         Expression insertsRow = selectValue(List.of(new Expression.When(change.insertsRow(), test)), Expressions.FALSE);
         return new RowChange(projection.build(), change.deletedAddress(), insertsRow, change.oldRow(), row);
     }
@@ -397,5 +405,22 @@ final class WriteTarget {
         SqlType type = table.columns().get(columnIndex).type();
         return table.primaryKey().contains(columnIndex)
                 && (type.getVectorKind() == VectorKind.LONG || type.getVectorKind() == VectorKind.BYTES);
+    }
+
+    /** Returns an expression that is true unless no partition of the target accepts {@code row}, which is error 23514. */
+    Expression testPartition(List<Expression> row) {
+        return new Partitions(context, table).testNewRow(namedTable, row);
+    }
+
+    /** Returns the rows of {@code input}, whose columns are {@code row}, that are in the partition that the statement names, if any. */
+    Plan filterPartition(Plan input, List<Expression> row) {
+        return namedTable.isPartition()
+                ? new Plan.SecurityBarrier(SelectBinder.createFilter(
+                        input, new Partitions(context, table).createCondition(namedTable, row)))
+                : input;
+    }
+
+    boolean isPartition() {
+        return namedTable.isPartition();
     }
 }

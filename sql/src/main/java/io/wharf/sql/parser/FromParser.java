@@ -37,8 +37,11 @@ final class FromParser {
 
     /** Parses a table name. ONLY and {@code *} have no effect, because tables have no children. */
     QualifiedName parseTableName() {
-        if (tokens.accept("only") && tokens.isAt("(")) {
-            return tokens.parseParenthesized(tokens::parseQualifiedName);
+        if (tokens.accept("only")) {
+            QualifiedName name = tokens.isAt("(")
+                    ? tokens.parseParenthesized(tokens::parseQualifiedName)
+                    : tokens.parseQualifiedName();
+            return new QualifiedName(name.parts(), name.offset(), true);
         }
         QualifiedName name = tokens.parseQualifiedName();
         tokens.accept("*");

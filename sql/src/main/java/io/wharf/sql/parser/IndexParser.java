@@ -63,6 +63,10 @@ final class IndexParser {
     SchemaSyntax parseAlter() {
         boolean ifExists = tokens.accept("if", "exists");
         QualifiedName name = tokens.parseQualifiedName();
+        if (tokens.accept("attach", "partition")) {
+            tokens.parseQualifiedName();
+            return new SchemaSyntax.AttachIndex(name);
+        }
         if (!tokens.accept("rename", "to")) {
             throw tokens.createUnsupported("ALTER INDEX, other than RENAME TO,");
         }

@@ -142,7 +142,10 @@ final class SchemaParser {
     }
 
     private StatementSyntax parseTable(SchemaSyntax.NewRelation relation) {
-        tokens.rejectFeature("a typed table or partition", "of", "partition");
+        tokens.rejectFeature("a typed table", "of");
+        if (tokens.accept("partition", "of")) {
+            return new PartitionParser(tokens, queries).parseBound(relation, true, tokens.parseQualifiedName());
+        }
         if (tokens.accept("clone")) {
             FromParser tables = queries.getFromParser();
             QualifiedName source = tables.parseTableName();
@@ -157,6 +160,10 @@ final class SchemaParser {
         }
         if (tokens.isAt("(") && !tokens.peek(2).matches(",") && !tokens.peek(2).matches(")")) {
             List<SchemaSyntax.TableElement> tableElements = tokens.parseParenthesizedList(elements::parseElement);
+            if (tokens.accept("partition", "by")) {
+                return new PartitionParser(tokens, queries)
+                        .parseKey(new SchemaSyntax.CreateTable(relation, tableElements));
+            }
             return new SchemaSyntax.CreateTable(parseTableOptions(relation), tableElements);
         }
         List<Identifier> columnNames = tokens.parseOptionalColumnNames();
@@ -242,6 +249,10 @@ final class SchemaParser {
         ObjectKind kind = parseRelationKind("ALTER");
         boolean ifExists = tokens.accept("if", "exists");
         QualifiedName name = queries.getFromParser().parseTableName();
+        if (kind == ObjectKind.TABLE && !ifExists && tokens.accept("attach", "partition")) {
+            return new PartitionParser(tokens, queries)
+                    .parseBound(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), false, false), false, name);
+        }
         if (kind == ObjectKind.VIEW && (tokens.isAt("set", "(") || tokens.isAt("reset", "("))) {
             return new SchemaSyntax.Alter(
                     kind,

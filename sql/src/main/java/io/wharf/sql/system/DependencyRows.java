@@ -1,5 +1,6 @@
 package io.wharf.sql.system;
 
+import com.google.common.collect.Streams;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The rows of {@code pg_depend}. As in PostgreSQL, a dependency on a system object is not listed. */
 final class DependencyRows {
@@ -61,6 +63,19 @@ final class DependencyRows {
                 table.checks().forEach(check -> addCheck(table, check));
                 table.indexes().forEach(index -> addIndex(table, index));
                 addPrimaryKey(table);
+                new PartitionRows(catalog, oids)
+                        .listParentOids(table)
+                        .forEach((oid, parentOid) -> addRow(
+                                new ObjectAddress("pg_class", oid, 0),
+                                new ObjectAddress("pg_class", parentOid, 0),
+                                AUTOMATIC));
+                if (table.isPartition()) {
+                    TableDefinition parent = catalog.getStorageTable(table);
+                    Streams.forEachPair(
+                            streamKeyAddresses(table),
+                            streamKeyAddresses(parent),
+                            (key, parentKey) -> addRow(key, parentKey, "P"));
+                }
                 if (table.describeAsView() instanceof ViewDefinition view) {
                     addView(view);
                 }
@@ -187,5 +202,13 @@ final class DependencyRows {
                 "refobjid", referenced.oid(),
                 "refobjsubid", referenced.columnNumber(),
                 "deptype", dependencyType));
+    }
+
+    private Stream<ObjectAddress> streamKeyAddresses(TableDefinition table) {
+        return Stream.concat(
+                        table.primaryKey().isEmpty() ? Stream.empty() : Stream.of(oids.getPrimaryKeyOid(table)),
+                        PartitionRows.listUniqueConstraints(table).stream()
+                                .map(index -> oids.getUniqueConstraintOid(table, index)))
+                .map(oid -> new ObjectAddress("pg_constraint", oid, 0));
     }
 }

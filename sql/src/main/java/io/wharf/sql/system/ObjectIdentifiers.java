@@ -64,6 +64,7 @@ public final class ObjectIdentifiers {
     public ObjectIdentifiers(SchemaCatalog catalog) {
         relations = Stream.concat(SystemCatalog.getRelations().stream(), catalog.getRelations().stream())
                 .filter(relation -> !(relation instanceof UserObject))
+                .map(relation -> PartitionRows.inheritConstraints(catalog, relation))
                 .sorted(Comparator.comparingLong(RelationDefinition::id))
                 .toList();
         relations.forEach(this::getRelationOid);

@@ -7,6 +7,7 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.Materialization;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
@@ -68,6 +69,24 @@ final class SchemaRows {
                     int attributeCount = listRows("pg_attribute").size();
                     addRelation(relation);
                     addSecurityColumns(relation, listRows("pg_class").get(classCount), attributeCount);
+                    if (relation instanceof TableDefinition table) {
+                        PartitionRows partitions = new PartitionRows(catalog, oids);
+                        listRows("pg_class").get(classCount).putAll(partitions.describeClass(table));
+                        partitions.describeKey(table).ifPresent(row -> addRow("pg_partitioned_table", row));
+                        partitions
+                                .listParentOids(table)
+                                .forEach((oid, parentOid) -> addRow(
+                                        "pg_inherits",
+                                        Map.of(
+                                                "inhrelid",
+                                                oid,
+                                                "inhparent",
+                                                parentOid,
+                                                "inhseqno",
+                                                1,
+                                                "inhdetachpending",
+                                                false)));
+                    }
                 });
         UserObjectRows objects = new UserObjectRows(new UserObjectNames(catalog, searchPath), cluster, this::addRow);
         Iterables.filter(catalog.getRelations(), UserObject.class).forEach(objects::addObject);
@@ -112,6 +131,7 @@ final class SchemaRows {
             DependencyRows dependencies = new DependencyRows(catalog, oids);
             catalog.getRelations().stream()
                     .filter(relation -> isListed(relation.schemaName()))
+                    .map(relation -> PartitionRows.inheritConstraints(catalog, relation))
                     .forEach(dependencies::addRelation);
             return dependencies.listRows();
         }
@@ -270,12 +290,12 @@ final class SchemaRows {
                                 Map.of("size_bytes", sizeBytes, "sequence_names", listSequenceNames(table)))
                         .putAll(Map.of(
                                 "relhasrules",
-                                table.materialization() != null,
+                                table.isMaterializedView(),
                                 "relispopulated",
-                                table.materialization() == null
-                                        || table.materialization().isPopulated(),
+                                !(table.variant() instanceof Materialization materialization)
+                                        || materialization.isPopulated(),
                                 "relkind",
-                                table.materialization() == null ? "r" : "m",
+                                table.isMaterializedView() ? "m" : "r",
                                 "relam",
                                 HEAP_METHOD_OID,
                                 "relreplident",

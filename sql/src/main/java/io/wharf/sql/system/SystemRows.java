@@ -34,6 +34,8 @@ public final class SystemRows {
             "pg_sequence",
             "pg_enum",
             "pg_type",
+            "pg_inherits",
+            "pg_partitioned_table",
             "pg_range",
             "pg_proc",
             "wharf_objects");

@@ -126,7 +126,9 @@ PREPARE _pg_expandarray (int[]) AS SELECT ARRAY[unnest($1), generate_subscripts(
 -- These describe objects that Wharf does not have.
 PREPARE shobj_description (oid, name) AS SELECT NULL::text;
 PREPARE pg_tablespace_location (oid) AS SELECT ''::text;
-PREPARE pg_get_partkeydef (oid) AS SELECT NULL::text;
+PREPARE pg_get_partkeydef (oid) AS
+SELECT CASE partstrat WHEN 'r' THEN 'RANGE (' ELSE 'LIST (' END || quote_ident(attname) || ')'
+FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[1] WHERE partrelid = $1;
 PREPARE pg_get_ruledef (oid, bool) AS SELECT NULL::text;
 PREPARE pg_get_triggerdef (oid, bool) AS SELECT NULL::text;
 PREPARE pg_get_statisticsobjdef_columns (oid) AS SELECT NULL::text;

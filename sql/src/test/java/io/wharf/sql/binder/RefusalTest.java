@@ -44,7 +44,7 @@ class RefusalTest {
             CREATE TABLE u (a int PRIMARY KEY DEFERRABLE) | deferrable
             CREATE TABLE u (a numeric(50, 2)) | numeric(50,2)
             CREATE TABLE u (a text COLLATE "en_US") | en_US
-            CREATE TABLE u (a int) PARTITION BY RANGE (a) | partitioning
+            CREATE TABLE u (a int) PARTITION BY HASH (a) | partitioning
             CREATE TEMP TABLE u (a int) ON COMMIT DELETE ROWS | ON COMMIT
             CREATE DATABASE d ENCODING 'LATIN1' | ENCODING LATIN1
             CREATE DATABASE d TEMPLATE wharf | TEMPLATE wharf

@@ -14,6 +14,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableVariant;
 import io.wharf.data.TypeKind;
 import io.wharf.data.TypeName;
 import io.wharf.data.UserObject;
@@ -84,7 +85,18 @@ public final class DefinitionEncoding {
                 .addAllDependencies(Lists.transform(view.dependencies(), DefinitionEncoding::encodeDependency));
     }
 
-    private static @Nullable Materialization decodeMaterialization(RelationRecord.Table table) {
+    private static @Nullable TableVariant decodeVariant(RelationRecord.Table table) {
+        if (table.hasPartitionKey()) {
+            return new TableVariant.PartitionKey(
+                    table.getPartitionKey().getColumnId(),
+                    table.getPartitionKey().getIsRange());
+        } else if (table.hasPartition()) {
+            return new TableVariant.Partition(
+                    table.getPartition().getParentId(),
+                    table.getPartition().getValuesList().stream()
+                            .map(value -> Optional.of(value.getText()).filter(_ -> value.hasText()))
+                            .toList());
+        }
         return table.hasQuery()
                 ? new Materialization(
                         table.getQuery().getQuerySql(),
@@ -126,7 +138,7 @@ public final class DefinitionEncoding {
                     relation.getTable().getForeignKeysList().stream()
                             .map(ForeignKeyEncoding::decodeKey)
                             .toList(),
-                    decodeMaterialization(relation.getTable()));
+                    decodeVariant(relation.getTable()));
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -149,11 +161,19 @@ public final class DefinitionEncoding {
         if (table.keyName() != null) {
             builder.setKeyName(table.keyName());
         }
-        if (table.materialization() != null) {
-            encodeView(
-                    (ViewDefinition) table.describeAsView(),
-                    builder.setIsPopulated(table.materialization().isPopulated())
-                            .getQueryBuilder());
+        switch (table.variant()) {
+            case null -> {}
+            case Materialization materialization ->
+                encodeView(
+                        (ViewDefinition) table.describeAsView(),
+                        builder.setIsPopulated(materialization.isPopulated()).getQueryBuilder());
+            case TableVariant.PartitionKey key ->
+                builder.getPartitionKeyBuilder().setColumnId(key.columnId()).setIsRange(key.isRange());
+            case TableVariant.Partition partition -> {
+                RelationRecord.Partition.Builder partitionBuilder =
+                        builder.getPartitionBuilder().setParentId(partition.parentId());
+                partition.values().forEach(value -> value.ifPresent(partitionBuilder.addValuesBuilder()::setText));
+            }
         }
         table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
         table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));

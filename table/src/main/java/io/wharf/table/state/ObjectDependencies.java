@@ -6,6 +6,7 @@ import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.UserObject;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,6 +23,13 @@ final class ObjectDependencies {
                 case SchemaChange.AlterRelation(RelationDefinition relation) -> checkUses(relation.id(), after);
                 case SchemaChange.DropRelation(long id)
                 when before.findRelation(id).orElse(null) instanceof UserObject -> checkUnused(id, after);
+                case SchemaChange.DropRelation(long id)
+                when before.findRelation(id).orElse(null) instanceof TableDefinition table
+                        && table.isPartitioned()
+                        && !after.listPartitions(id).isEmpty() ->
+                    throw new WharfException(
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "cannot drop table \"%s\" without its partitions".formatted(table.name()));
                 default -> {}
             }
         }

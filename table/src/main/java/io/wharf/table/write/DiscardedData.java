@@ -3,6 +3,7 @@ package io.wharf.table.write;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableVariant;
 import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableState;
@@ -22,6 +23,9 @@ final class DiscardedData {
     /** The tables whose name, or the name of one of whose columns, passes to another relation or column. */
     private final Set<Long> replacedIds = new HashSet<>();
 
+    /** The tables whose rows of one partition a statement deletes or moves, which must include all that exist at its commit. */
+    private final Set<Long> repartitionedIds = new HashSet<>();
+
     /** {@code view} is {@code base} after {@code changes}. */
     DiscardedData(DatabaseState base, DatabaseState view, List<SchemaChange> changes) {
         this.base = base;
@@ -35,11 +39,24 @@ final class DiscardedData {
             }
         }
         discardedIds.removeIf(relationId -> base.findTableState(relationId) == null);
+        for (long tableId : discardedIds) {
+            if (base.getTableState(tableId).getDefinition().variant() instanceof TableVariant.Partition partition
+                    && view.findTableState(tableId) == null) {
+                view.getCatalog()
+                        .findRelation(partition.parentId())
+                        .ifPresent(parent -> repartitionedIds.add(parent.id()));
+            } else if (view.getCatalog().findRelation(tableId).orElse(null) instanceof TableDefinition table
+                    && table.isPartition()
+                    && !base.getTableState(tableId).getDefinition().isPartition()) {
+                repartitionedIds.add(tableId);
+            }
+        }
     }
 
     /** Returns the tables that must not change after the base. See {@link Workspace#guardDiscardedData}. */
     Set<Long> findGuardedTableIds(Map<Long, TableVersion> firstReadVersions, boolean includesUnread) {
         Set<Long> guardedIds = new HashSet<>(includesUnread ? discardedIds : Set.of());
+        guardedIds.addAll(repartitionedIds);
         firstReadVersions.forEach((readId, read) -> {
             if (isAffected(readId)) {
                 guardedIds.add(readId);
@@ -55,7 +72,7 @@ final class DiscardedData {
     }
 
     private boolean isAffected(long tableId) {
-        return discardedIds.contains(tableId) || replacedIds.contains(tableId);
+        return discardedIds.contains(tableId) || replacedIds.contains(tableId) || repartitionedIds.contains(tableId);
     }
 
     private void classifyAlteration(DatabaseState view, long tableId) {
