@@ -38,3 +38,6 @@ CREATE TABLE notes (line_id int REFERENCES lines ON UPDATE CASCADE, twice int GE
 INSERT INTO notes VALUES (1);
 UPDATE lines SET id = 21 WHERE id = 1;
 SELECT * FROM notes;
+WITH added AS (INSERT INTO lines (id) VALUES (30) RETURNING id) INSERT INTO notes SELECT id FROM added RETURNING *;
+WITH added AS (INSERT INTO notes VALUES (31) RETURNING *) TABLE added;
+WITH deleted AS (DELETE FROM lines WHERE id = 2 RETURNING id) INSERT INTO notes SELECT id FROM deleted;

@@ -19,3 +19,4 @@ CREATE TABLE keyed (n numeric PRIMARY KEY, hit_count int);
 INSERT INTO keyed SELECT n, 1 FROM amounts WHERE n IS NOT NULL;
 INSERT INTO keyed VALUES (1e18, 1), (1e40, 1) ON CONFLICT (n) DO UPDATE SET hit_count = 2;
 SELECT * FROM keyed ORDER BY n;
+SELECT sum(n), avg(n), sum(b), avg(b) FROM amounts WHERE id < 0;

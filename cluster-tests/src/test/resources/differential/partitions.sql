@@ -36,6 +36,8 @@ ALTER TABLE events DROP total;
 ALTER TABLE events DROP day;
 SELECT * FROM february JOIN recent USING (id) ORDER BY id;
 SELECT relname, relkind, relispartition, pg_get_expr(relpartbound, oid), pg_get_partkeydef(oid), inhparent::regclass::text FROM pg_class LEFT JOIN pg_inherits ON inhrelid = oid WHERE oid IN ('events'::regclass, 'later'::regclass) ORDER BY 1;
+SELECT table_name, table_type, count(*) FROM information_schema.tables JOIN information_schema.columns USING (table_schema, table_name) WHERE table_schema = current_schema GROUP BY 1, 2 ORDER BY 1;
+WITH moved AS (DELETE FROM earlier RETURNING id) INSERT INTO february SELECT id, '2024-02-02' FROM moved;
 TRUNCATE earlier, later;
 DROP TABLE january;
 INSERT INTO events VALUES (1, '2024-01-05');

@@ -175,7 +175,7 @@ record PartitionBinder(BindContext context) {
                 .collect(Collectors.toSet());
         for (TableDefinition sibling : partitions.listPartitions()) {
             List<Optional<String>> other = Partitions.getBound(sibling);
-            boolean overlaps = bound.isEmpty() || other.isEmpty()
+            boolean overlaps = (bound.isEmpty() || other.isEmpty())
                     ? bound.equals(other)
                     : partitions.getKey().isRange()
                             ? startsBeforeEnd.test(bound, other) && startsBeforeEnd.test(other, bound)

@@ -36,12 +36,11 @@ final class NumericSums {
             createLimbSum(1),
             new Part("max(struct_extract({0}, 'scale'))", SqlType.INTEGER),
             new Part(
-                    "sum(CASE WHEN %s THEN 0 WHEN %s THEN 0 ELSE CAST(trunc(%s) AS BIGINT) END)"
+                    "sum(CASE WHEN %s THEN NULL WHEN %s THEN NULL ELSE CAST(trunc(%s) AS BIGINT) END)"
                             .formatted(IS_SMALL, IS_CODE, VALUE),
                     SqlType.createNumeric(SqlType.MAX_NUMERIC_PRECISION, 0)),
             new Part(
-                    "string_agg(CASE WHEN %1$s = '' THEN '' WHEN %2$s THEN %1$s || ',' ELSE '' END, '')"
-                            .formatted(EXCESS, IS_CODE),
+                    "string_agg(CASE WHEN %1$s = '' THEN NULL WHEN %2$s THEN %1$s END, ',')".formatted(EXCESS, IS_CODE),
                     SqlType.TEXT));
 
     private NumericSums() {}
@@ -51,12 +50,16 @@ final class NumericSums {
                 .withResultType(site -> NumericTypes.deriveSumType(NumericTypes.findExactType(site.getType(0))))
                 .withParts(site -> createSumParts(site.getType(0)))
                 .withSql("{0}")
-                .withJava(call -> getSum(call, 0));
+                .withNullArguments()
+                .withJava(call -> call.findValue(0) == null ? null : getSum(call, 0));
         registry.define("avg(T) -> numeric for T in int2, int4, int8, numeric")
                 .withParts(site -> Stream.concat(
                                 Stream.of(AggregateFunctions.COUNT), createSumParts(site.getType(0)).stream())
                         .toList())
-                .withJava(call -> Numerics.divide(getSum(call, 1), BigDecimal.valueOf(call.getLong(0))));
+                .withNullArguments()
+                .withJava(call -> call.findValue(1) == null
+                        ? null
+                        : Numerics.divide(getSum(call, 1), BigDecimal.valueOf(call.getLong(0))));
         AggregateFunctions.defineDistinct(registry, "sum", "(numeric) -> numeric")
                 .withJava(call -> streamValues(call).reduce(BigDecimal::add).orElse(null));
         AggregateFunctions.defineDistinct(registry, "avg", "(numeric) -> numeric")
@@ -74,7 +77,7 @@ final class NumericSums {
     private static Part createLimbSum(int limbIndex) {
         int start = limbIndex * LIMB_DIGITS;
         return new Part(
-                "sum(CASE WHEN strlen(%1$s) <= %2$d THEN 0 WHEN %4$s THEN 0 ELSE CAST('0.' || substr(%1$s, %2$d + 1, %3$d) AS DECIMAL(38,%3$d)) END)"
+                "sum(CASE WHEN strlen(%1$s) <= %2$d THEN NULL WHEN %4$s THEN NULL ELSE CAST('0.' || substr(%1$s, %2$d + 1, %3$d) AS DECIMAL(38,%3$d)) END)"
                         .formatted(EXCESS, start, LIMB_DIGITS, IS_CODE),
                 LIMB_TYPE);
     }
@@ -98,15 +101,20 @@ final class NumericSums {
                             "cannot sum numerics with %d fractional digits; the limit is %d".formatted(scale, maxScale))
                     .withHint("Round the argument.");
         }
-        BigDecimal sum = call.getDecimal(start).add(call.getDecimal(start + 4));
-        for (String code : Splitter.on(',').omitEmptyStrings().split(call.getText(start + 5))) {
+        BigDecimal sum = call.getDecimal(start).add(getPart(call, start + 4));
+        for (String code : Splitter.on(',').omitEmptyStrings().split(Objects.toString(call.findValue(start + 5), ""))) {
             sum = sum.add(LargeNumerics.decodeNumeric(code));
         }
         if (scale > NumericTypes.MAX_STATIC_SCALE) {
             BigDecimal excess =
-                    call.getDecimal(start + 1).add(call.getDecimal(start + 2).movePointLeft(LIMB_DIGITS));
+                    getPart(call, start + 1).add(getPart(call, start + 2).movePointLeft(LIMB_DIGITS));
             sum = sum.add(excess.movePointLeft(NumericTypes.MAX_STATIC_SCALE));
         }
         return sum.setScale(scale, RoundingMode.UNNECESSARY);
+    }
+
+    /** A part that most values lack is NULL for them, which is quicker than adding zeros. */
+    private static BigDecimal getPart(Arguments call, int index) {
+        return call.findValue(index) instanceof BigDecimal part ? part : BigDecimal.ZERO;
     }
 }

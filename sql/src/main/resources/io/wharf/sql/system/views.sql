@@ -18,7 +18,7 @@ FROM pg_roles WHERE rolcanlogin;
 CREATE VIEW pg_tables AS
 SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::name AS tablespace,
        relhasindex AS hasindexes, relhasrules AS hasrules, relhastriggers AS hastriggers, relrowsecurity AS rowsecurity
-FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'p');
 
 CREATE VIEW pg_views AS
 SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
@@ -119,15 +119,15 @@ WHERE oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-       (CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END)::varchar
+       (CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind <> 'v' THEN 'BASE TABLE' ELSE 'VIEW' END)::varchar
            AS table_type,
        NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
        NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
        NULL::name AS user_defined_type_name,
-       (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_insertable_into, 'NO'::varchar AS is_typed,
+       (CASE relkind WHEN 'v' THEN 'NO' ELSE 'YES' END)::varchar AS is_insertable_into, 'NO'::varchar AS is_typed,
        NULL::varchar AS commit_action
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('r', 'v')
+WHERE relkind IN ('r', 'p', 'v')
   AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.views AS
@@ -162,14 +162,14 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
        (CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
        (CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END)::varchar AS is_generated,
        (CASE WHEN attgenerated <> '' THEN adbin END)::varchar AS generation_expression,
-       (CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END)::varchar AS is_updatable
+       (CASE relkind WHEN 'v' THEN 'NO' ELSE 'YES' END)::varchar AS is_updatable
 FROM (SELECT a.*, nullif(coalesce(typtypmod, atttypmod), -1) - 4 AS modifier, coalesce(typbasetype, atttypid) AS base_oid,
              nspname AS domain_schema, typname AS domain_name, typnotnull AS domain_not_null
       FROM pg_attribute a LEFT JOIN pg_type d ON d.oid = atttypid AND typtype = 'd'
       LEFT JOIN pg_namespace dn ON dn.oid = typnamespace) attributes
 JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = base_oid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'v')
+WHERE relkind IN ('r', 'p', 'v')
   AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
 
 CREATE VIEW information_schema.table_constraints AS

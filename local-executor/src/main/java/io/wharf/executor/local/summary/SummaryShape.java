@@ -1,7 +1,6 @@
 package io.wharf.executor.local.summary;
 
 import com.google.common.math.LongMath;
-import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.local.operator.Pipeline;
