@@ -27,6 +27,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Row identity, deletes and commit validation](row-identity.md)
 - [Primary-key index](key-index.md)
 - [Stored indexes](stored-indexes.md)
+- [Tables that exceed the caches](large-tables.md)
 - [Updated rows, flushes and the bytes of a row](updated-rows.md)
 - [Flush and compaction](compaction.md)
 - [Garbage collection](garbage-collection.md)

@@ -7,6 +7,7 @@ import io.wharf.common.SqlState;
 import io.wharf.data.SqlType;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.Checkpoint;
 import java.nio.file.Path;
@@ -51,6 +52,17 @@ class PrimaryKeyRunsTest {
         }
         assertThat(new IndexMaintenance(database.head, TABLE_ID).listLayoutIds())
                 .isEmpty();
+    }
+
+    @Test
+    void searchesNoRunsWhileTheIndexesOfIntegerKeysFitTheCache() {
+        Random random = new Random(1);
+        for (int file = 0; file < FILE_COUNT * 3 / 4; file++) {
+            database.commitRows(random.longs(FILE_ROW_COUNT));
+        }
+        completeRuns();
+        assertThat(PrimaryKeyRuns.findSearchedIndex(database.head.getTableState(TABLE_ID)))
+                .isNull();
     }
 
     @Test

@@ -95,15 +95,23 @@ class ColumnCacheTest {
     }
 
     @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void evictsUnusedFilesToStayWithinDiskBudget() throws IOException {
+        Path columnDirectory = Files.createDirectories(directory.resolve("columns"));
         long diskBytes = 1_200_000;
         try (LocalExecutor local = openExecutor(diskBytes, Duration.ZERO)) {
             for (int round = 0; round < 6; round++) {
                 long firstId = (round % 2L) * BULK_ROW_COUNT;
-                assertSameRows(
-                        local,
-                        "SELECT max(note), sum(price) FROM facts WHERE id BETWEEN %d AND %d"
-                                .formatted(firstId, firstId + 999));
+                List<Path> previousPaths = MoreFiles.listFiles(columnDirectory);
+                // In a full cache, only a scan that recurs loads its columns.
+                do {
+                    assertSameRows(
+                            local,
+                            "SELECT max(note), sum(price) FROM facts WHERE id BETWEEN %d AND %d"
+                                    .formatted(firstId, firstId + 999));
+                } while (MoreFiles.listFiles(columnDirectory).stream()
+                        .noneMatch(path ->
+                                !previousPaths.contains(path) && path.toFile().length() > diskBytes / 3));
                 assertThat(measureColumnFiles()).isBetween(1L, diskBytes);
             }
             assertThat(fallbackCount).hasValue(0);
@@ -137,6 +145,20 @@ class ColumnCacheTest {
                             local,
                             "SELECT max(note), sum(price) FROM facts WHERE id / 2 <> %d AND id %s %d"
                                     .formatted(round, round % 2 == 0 ? "<" : ">", BULK_ROW_COUNT)));
+        }
+    }
+
+    @Test
+    void buildsNoOptionalRangeIndexInAFullCache() throws IOException {
+        long diskBytes = 1_000_000;
+        try (LocalExecutor local = openExecutor(diskBytes, Duration.ofMinutes(1))) {
+            assertSameRows(local, "SELECT count(*) FROM facts WHERE quantity = 3");
+            assertSameRows(local, "SELECT sum(customer) FROM facts");
+            long sizeBytes = measureColumnFiles();
+            assertThat(sizeBytes).isGreaterThan(diskBytes / 3);
+            assertSameRows(local, "SELECT count(*) FROM facts WHERE quantity = 3 AND customer BETWEEN 50 AND 51");
+            assertThat(measureColumnFiles()).isEqualTo(sizeBytes);
+            assertThat(fallbackCount).hasValue(0);
         }
     }
 

@@ -38,8 +38,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
     private boolean isMaintained(StoredIndex index) {
         return (!index.layout().isPrimaryKey()
                         || !index.isEmpty()
-                        || PrimaryKeyRuns.areWorthBuilding(
-                                state.getStorage(), getTable().getTree()))
+                        || PrimaryKeyRuns.areWorthBuilding(state.getStorage(), getTable()))
                 && index.layout().isWritable(state.getStorage());
     }
 

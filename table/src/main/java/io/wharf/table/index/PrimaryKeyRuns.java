@@ -1,6 +1,7 @@
 package io.wharf.table.index;
 
 import com.google.common.math.LongMath;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class PrimaryKeyRuns {
     private static final int KEY_INDEX_BYTES_PER_ROW = 32;
 
+    /** The index of a single integer stores no key bytes. */
+    private static final int INTEGER_KEY_INDEX_BYTES_PER_ROW = 14;
+
     /** The key indexes of files may take this part of the cache. */
     private static final int CACHE_DIVISOR = 4;
 
@@ -38,8 +42,9 @@ public final class PrimaryKeyRuns {
 
     private PrimaryKeyRuns() {}
 
-    static boolean areWorthBuilding(TableStorage storage, SegmentTree tree) {
-        if (tree.size() < MIN_OVERLAP_LIMIT || !exceedsCache(storage, tree, BUILD_DIVISOR)) {
+    static boolean areWorthBuilding(TableStorage storage, TableState table) {
+        SegmentTree tree = table.getTree();
+        if (tree.size() < MIN_OVERLAP_LIMIT || !exceedsCache(storage, table, BUILD_DIVISOR)) {
             return false;
         }
         KeyRange range = tree.getSegmentAt(tree.size() / 2).getRows().getKeyRange();
@@ -50,9 +55,12 @@ public final class PrimaryKeyRuns {
                 >= Math.clamp(tree.size() / 4, MIN_OVERLAP_LIMIT, MAX_OVERLAP_LIMIT);
     }
 
-    private static boolean exceedsCache(TableStorage storage, SegmentTree tree, int divisor) {
+    private static boolean exceedsCache(TableStorage storage, TableState table, int divisor) {
+        SegmentTree tree = table.getTree();
+        boolean hasIntegerKey = table.getKeyColumns().size() == 1
+                && table.getKeyColumns().getFirst().type().getVectorKind() == VectorKind.LONG;
         return tree.size() > MAX_SEARCHED_FILE_COUNT / divisor
-                || tree.getRowCount() * KEY_INDEX_BYTES_PER_ROW
+                || tree.getRowCount() * (hasIntegerKey ? INTEGER_KEY_INDEX_BYTES_PER_ROW : KEY_INDEX_BYTES_PER_ROW)
                         > storage.getOptions().cacheCapacityBytes() / CACHE_DIVISOR / divisor;
     }
 
@@ -60,7 +68,7 @@ public final class PrimaryKeyRuns {
     public static @Nullable StoredIndex findSearchedIndex(TableState table) {
         StoredIndex index = table.getIndexes().findPrimaryIndex();
         TableStorage storage = index == null || index.isEmpty() ? null : findStorage(table);
-        return storage != null && exceedsCache(storage, table.getTree(), 1) ? index : null;
+        return storage != null && exceedsCache(storage, table, 1) ? index : null;
     }
 
     /** The same for {@code keyCount} keys, which can also be merged with the key indexes of all files, on all cores. */

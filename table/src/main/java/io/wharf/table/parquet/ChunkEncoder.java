@@ -31,8 +31,8 @@ final class ChunkEncoder {
     /** A read of one row fetches and decompresses a whole data page and dictionary. */
     private static final int TARGET_PAGE_BYTES = 12 << 10;
 
-    /** Shorter pages would slow scans, so only {@link #MAX_MEAN_PAGE_BYTES} divides them further. */
-    private static final int MIN_TARGET_ROW_COUNT = 1024;
+    /** DuckDB's vector size. Shorter pages would slow its scans, so only {@link #MAX_MEAN_PAGE_BYTES} divides them further. */
+    private static final int MIN_TARGET_ROW_COUNT = 2048;
 
     private static final int MAX_MEAN_PAGE_BYTES = 64 << 10;
 

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ final class FileColumn implements ColumnStructures {
     private final Function<ColumnFunction, LazyStructure<FunctionIndex>> functionIndexFactory;
     private final ColumnStorage.Allocation allocation;
     private final Executor copyBuilders;
+
+    /** Whether the cache has room for a structure that queries can do without. */
+    private final BooleanSupplier hasFreeCapacity;
+
     private final AtomicReference<@Nullable CopyEntry> copies = new AtomicReference<>();
     private volatile long lastUseSeconds = ColumnCache.getClockSeconds();
     private volatile long lastScanSeconds;
@@ -44,7 +49,9 @@ final class FileColumn implements ColumnStructures {
             Supplier<ColumnPacker.Result> reader,
             ColumnStorage.Allocation allocation,
             LoaderPools loaders,
-            Executor copyBuilders) {
+            Executor copyBuilders,
+            BooleanSupplier hasFreeCapacity) {
+        this.hasFreeCapacity = hasFreeCapacity;
         this.allocation = allocation;
         this.copyBuilders = copyBuilders;
         decoded = new LazyStructure<>(reader, loaders);
@@ -137,7 +144,9 @@ final class FileColumn implements ColumnStructures {
 
     @Override
     public @Nullable RangeIndex findRangeIndex(SegmentData data) {
-        return RangeIndex.isUseful(getZoneMap(data)) ? rangeIndex.getStructure() : null;
+        return RangeIndex.isUseful(getZoneMap(data)) && (rangeIndex.isBuilt() || hasFreeCapacity.getAsBoolean())
+                ? rangeIndex.getStructure()
+                : null;
     }
 
     @Override

@@ -72,12 +72,17 @@ final class FileStructures extends SegmentStructures<FileColumn> {
                 () -> LOAD_MEMORY.runTask(memoryBytes, () -> loadColumn(column, allocation)),
                 allocation,
                 cache.getPools(),
-                this::queueCopy);
+                this::queueCopy,
+                this::hasFreeCapacity);
+    }
+
+    private boolean hasFreeCapacity() {
+        return cache.hasFreeCapacity(this, (long) Long.BYTES * file.getRowCount());
     }
 
     private void queueCopy(Runnable build) {
         cache.getPools().getBackgroundLoaders().execute(() -> {
-            if (cache.hasFreeCapacity(this, (long) Long.BYTES * file.getRowCount())) {
+            if (hasFreeCapacity()) {
                 build.run();
             }
         });

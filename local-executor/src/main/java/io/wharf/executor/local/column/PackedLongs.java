@@ -10,6 +10,9 @@ import java.nio.LongBuffer;
 
 /** Longs stored as fixed-width bit fields, relative to their minimum. */
 final class PackedLongs {
+    /** This many consecutive values fit in one verified copy. See {@link CheckedBuffer#prepareRange}. */
+    private static final int GATHER_STEP_COUNT = 8192;
+
     /** A wider field could span more than the eight bytes that one load reads. */
     private static final int MAX_UNALIGNED_WIDTH = 56;
 
@@ -197,9 +200,12 @@ final class PackedLongs {
         long width = bitWidth;
         long fieldMask = mask;
         long base = minimum + addend;
-        CheckedBuffer source = prepareContent(indexes, start, end);
-        for (int index = start; index < end; index++) {
-            target[index] = base + (readBits(source, indexes[index] * width) & fieldMask);
+        for (int stepStart = start; stepStart < end; stepStart += GATHER_STEP_COUNT) {
+            int stepEnd = Math.min(end, stepStart + GATHER_STEP_COUNT);
+            CheckedBuffer source = prepareContent(indexes, stepStart, stepEnd);
+            for (int index = stepStart; index < stepEnd; index++) {
+                target[index] = base + (readBits(source, indexes[index] * width) & fieldMask);
+            }
         }
     }
 

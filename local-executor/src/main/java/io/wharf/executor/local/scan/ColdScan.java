@@ -84,7 +84,7 @@ record ColdScan(
         if (filteredBytes > MAX_FILTERED_BYTES) {
             return null;
         }
-        AtomicLong remainingCount = new AtomicLong(StoredIndexSelector.MAX_CANDIDATE_LIMIT);
+        AtomicLong remainingCount = new AtomicLong(selector.getMaxGatheredRowCount());
         List<SegmentRows> found = cache.runPageReads(
                 filters, filteredBytes, filter -> filter.findRows(remainingCount), getCancellation());
         if (remainingCount.get() < 0) {
@@ -101,7 +101,7 @@ record ColdScan(
                 .toList();
         recordCost(
                 filteredBytes + coldFiles.size() * PAGE_READ_COST,
-                StoredIndexSelector.MAX_CANDIDATE_LIMIT - remainingCount.get());
+                selector.getMaxGatheredRowCount() - remainingCount.get());
         Set<SegmentReader> coldReaders =
                 coldFiles.stream().map(ColdFile::reader).collect(Collectors.toSet());
         return selector.selectByIndexes(

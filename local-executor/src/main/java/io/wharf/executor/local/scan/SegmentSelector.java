@@ -54,6 +54,8 @@ record SegmentSelector(
     /** A stored index is faster than the cached indexes of more files. */
     private static final int MAX_CACHED_SEARCH_FILE_COUNT = 2048;
 
+    private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
+
     private record ProbeResult(IndexProbe probe, Positions positions) {}
 
     BoundScan selectSegments(
@@ -200,6 +202,12 @@ record SegmentSelector(
     private BoundScan selectByPrimaryKeys(RowBatch keys) {
         execution.chargeRows((long) PROBE_COST * keys.rowCount());
         return BoundScan.of(readAddresses(table.findKeys(keys)));
+    }
+
+    /** Returns how many rows a scan may copy from the pages of cold files, outside the memory budget of its query. */
+    int getMaxGatheredRowCount() {
+        return Math.min(
+                StoredIndexSelector.MAX_CANDIDATE_LIMIT, MAX_GATHERED_VALUE_COUNT / Math.max(1, valueUses.size()));
     }
 
     /** Sorts {@code addresses}, and returns their distinct positions in each segment. */

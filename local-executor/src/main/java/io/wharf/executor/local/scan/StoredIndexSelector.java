@@ -78,8 +78,9 @@ final class StoredIndexSelector {
         if (remainder != null) {
             return remainder;
         }
-        long maxCount =
-                Math.clamp(unprunedRowCount / MAX_CANDIDATE_FRACTION_DIVISOR, MIN_CANDIDATE_LIMIT, MAX_CANDIDATE_LIMIT);
+        long maxCount = Math.max(
+                MIN_CANDIDATE_LIMIT,
+                Math.min(unprunedRowCount / MAX_CANDIDATE_FRACTION_DIVISOR, selector.getMaxGatheredRowCount()));
         Candidates best = findFewestCandidates(searches, maxCount);
         List<Candidates> found = best == null ? findUnionCandidates(maxCount) : List.of(best);
         if (found.isEmpty()) {

@@ -1,0 +1,63 @@
+# Tables that exceed the caches
+
+## Problem
+
+[Stored indexes](stored-indexes.md) and the [block cache](block-cache.md) made single lookups cheap, but the main job still failed on a large table.
+In `bench mixed --profile large` on 10 million rows at 0.05x, with two caches of 16 MB, five shapes had a p99 of 24 to 28 s, and 11 queries missed.
+
+| Cause | Change |
+|---|---|
+| A scan went to the general executor if one of its files did not fit, unless an index left under a 128th of the rows | Cached files use their structures, and the others are filtered by page. Pages have bounds |
+| Each range of a row was a request to a storage node, after a quorum read: about 17 messages for a row | One request reads all ranges. The record of a blob is kept while its replica answers within 15 ms |
+| Dictionary pages had 20,480 rows, and a read decoded a whole page and opened the cache file for it | Pages have 2,048 to 4,096 rows, decoding ends at the last needed row, and a read opens the file once |
+| Each search of an uncached key index read its 64 KB of fences | They are cached in the heap |
+| The columns of indexed searches had the priority of scans, although they are optional | In a full cache, they compete by frequency |
+| The general executor used no index | The local executor supplies the rows of its indexed scans |
+| Queries for busy customers built a range index, found no space for it, and went to the general executor | It is built only into free capacity |
+
+## Measurements
+
+All ran on 4 cores of a machine with a load average of 50 to 150, once each, so bytes are reliable, CPU times are rough, and latencies show only stalls.
+The table had 10 million rows: 204 MB before and 212 MB after, and 207 MB of indexes. Each cache had 16 MB. The changes were measured together, without the last
+one, and with a minimum page of 1,024 rows. A figure is the mean of the second of two series of random requests. CPU time includes the JIT compiler.
+
+| Request | MB fetched before | After | Node CPU ms before | After | Storage CPU ms before | After |
+|---|---|---|---|---|---|---|
+| All 15 columns by key | 0.29 | 0.24 | 12 | 12 | 9.5 | 6.3 |
+| The same by tracking code | 0.25 | 0.22 | 10 | 12 | 7.9 | 6.4 |
+| A customer's last 20 rows | 3.0 | 2.1 | 36 | 27 | 19 | 13 |
+| A day of a rare customer | 0.22 | 0.12 | 14 | 11 | 5.2 | 4.5 |
+| A day of the busiest customer | 2.1 | 0.50 | 126 | 69 | 33 | 15 |
+| An hour of a carrier, without an index | 1.8 | 0.13 | 150 | 39 | 48 | 7 |
+| A recursive query with a tracking code | 60 | 0.03 | 1,260 | 86 | 300 | 22 |
+
+The job above then had no miss, and its dashboard p99 fell from 2,179 to 285 ms; two shapes still had 9 s. Those stalls led to the range index: a run at 0.1x with
+88 MB of caches had 159 fallbacks to the general executor without that change, and a run with uuid keys and 96 MB had one with it.
+
+**The job at 1x on 200 million rows was not measured.** A smaller table misrepresents it, since the upserts' hot keys always span the newest million rows, whose columns
+exceed the smaller caches. Computed from the first line, its 1,000 upserts of old keys a second fetch 240 MB/s on the ingest node.
+
+## Clustering key or covering index
+
+A clustering key was not built. These are the blocks that one request reads from an index on (customer, time), for one random customer each:
+
+| | Plain index | With four included columns |
+|---|---|---|
+| Last 20 rows, four columns | 1,615 KB | 49 KB |
+| A day's 6 rows, two columns | 1,688 KB | 16 KB |
+| Bytes of the index for each row | 8.7 | 44 |
+
+A table clustered by customer would read at least one block for each column of each sorted run, so it cannot read less than the covering index. It would save that index's space, but would lose the order by time
+that prunes every recent window.
+
+## What failed
+
+- Pages of 1,024 rows made a DuckDB scan of a compressed text column 25 to 55% slower. Scans of numbers changed by -12 to +29%, which is within the noise. The minimum is now 2,048 rows.
+- The first guess for the remaining stalls was eviction during a query. The log showed the failed range indexes instead.
+
+## Limits
+
+- The columns of a recent window must fit in the column cache once it has over 100,000 rows. A summary cannot be built from pages.
+- Late rows widen the lower bound of every page, so bounds then prune only the pages before a range.
+- A row costs at least a block of 16 KiB for each column, so shorter pages alone cannot gain much more.
+- A table with random keys still stores both the key indexes of its files and runs.
