@@ -144,6 +144,25 @@ class ClientToolTest {
     }
 
     @Test
+    void psqlDescribesForeignKeysAndPartitions() {
+        assertThat(cluster.runPsql(NODE, """
+    CREATE TABLE sites (id int PRIMARY KEY);
+    CREATE TABLE visits (site_id int REFERENCES sites) PARTITION BY LIST (site_id);
+    CREATE TABLE main_visits PARTITION OF visits FOR VALUES IN (1);
+    \\pset tuples_only off
+    \\d sites
+    \\d+ visits
+    \\d main_visits
+    """))
+                .contains(
+                        "Referenced by:",
+                        "Foreign-key constraints:",
+                        "Partition key: LIST (site_id)",
+                        "Partitions: main_visits",
+                        "Partition of: visits FOR VALUES IN (1)");
+    }
+
+    @Test
     void psqlCopiesAFileOutAndIn(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("notes.csv");
         assertThat(cluster.runPsql(NODE, """

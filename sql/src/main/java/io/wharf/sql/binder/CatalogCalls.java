@@ -192,16 +192,26 @@ final class CatalogCalls {
 
     /** Returns the expression for the name of the object if {@code syntax} identifies one, otherwise {@code syntax}. */
     private static ExpressionSyntax convertToName(ExpressionSyntax syntax) {
-        String typeName = switch (syntax) {
-            case ObjectIdentifierCast cast -> cast.typeName();
-            case FunctionCall call -> getResultAliasName(call.name().getLastPart());
-            default -> "";
-        };
-        return CatalogType.findByName(typeName)
+        return CatalogType.findByName(getAliasName(syntax))
                         .filter(CatalogCalls::needsLookup)
                         .isPresent()
                 ? FunctionCall.of(ColumnNames.ALIAS_RESULT_FUNCTION, syntax.offset(), List.of(syntax))
                 : syntax;
+    }
+
+    private static String getAliasName(ExpressionSyntax syntax) {
+        return switch (syntax) {
+            case ObjectIdentifierCast cast -> cast.typeName();
+            case FunctionCall call -> getResultAliasName(call.name().getLastPart());
+            case ExpressionSyntax.Conditional conditional ->
+                getAliasName(conditional.whens().getFirst().result());
+            case ExpressionSyntax.Subquery subquery
+            when subquery.kind() == ExpressionSyntax.SubqueryKind.SCALAR
+                    && subquery.query().body() instanceof QuerySyntax.Select select
+                    && select.items().size() == 1 ->
+                getAliasName(select.items().getFirst().expression());
+            default -> "";
+        };
     }
 
     /** Returns {@code query} with the object identifiers in its select list converted before its ORDER BY. */

@@ -11,6 +11,8 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.ColumnNames;
+import io.wharf.sql.ast.ExpressionSyntax;
+import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.TableSyntax;
@@ -28,6 +30,7 @@ import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the items of a FROM clause. */
@@ -240,6 +243,22 @@ final class FromBinder {
         String name = match == null
                 ? CallBinder.resolveName(table.call())
                 : table.call().name().getLastPart();
+        if (match == null && name.equals("pg_partition_ancestors")) {
+            int offset = table.call().offset();
+            ExpressionSyntax ancestors = new ExpressionSyntax.FunctionCall(
+                    new QualifiedName(List.of("wharf_list_ancestors"), offset),
+                    table.call().arguments(),
+                    null);
+            return bindFunctionTable(
+                    new TableSyntax.FunctionTable(
+                            new ExpressionSyntax.FunctionCall(
+                                    new QualifiedName(List.of("unnest"), offset), List.of(ancestors), null),
+                            table.withOrdinality(),
+                            Objects.requireNonNullElse(
+                                    table.alias(),
+                                    new TableSyntax.Alias(name, List.of(new Identifier("relid", offset))))),
+                    preceding);
+        }
         if (name.equals("pg_get_keywords") || name.equals("pg_available_extensions")) {
             return bindNamedTable(new TableSyntax.NamedTable(table.call().name(), table.alias()));
         }

@@ -30,9 +30,13 @@ final class JsonRecordBinder {
                 : Objects.requireNonNull(syntax.alias()).columnNames().stream()
                         .map(Identifier::name)
                         .toList();
-        List<SqlType> types = rowType != null
-                ? rowType.columns().stream().map(ColumnDefinition::type).toList()
-                : syntax.columnTypes();
+        UserTypes userTypes = new UserTypes(context);
+        List<ColumnDefinition> columns = rowType != null
+                ? rowType.columns()
+                : syntax.columnTypes().stream()
+                        .map(type -> userTypes.defineValue("", type))
+                        .toList();
+        List<SqlType> types = columns.stream().map(ColumnDefinition::type).toList();
         if (rowType != null && context.isDefinitionOnly()) {
             throw WharfException.createUnsupported("the row type of a table in a view or policy")
                     .withHint("Use jsonb_to_record or jsonb_to_recordset.");
@@ -71,7 +75,8 @@ final class JsonRecordBinder {
                             RowSubqueries.selectElement(texts, values.size()),
                             type.kind() == TypeKind.CHAR ? SqlType.TEXT : Coercions.removeModifiers(type),
                             CastContext.EXPLICIT);
-            values.add(context.getCoercions().coerce(value, type, CastContext.ASSIGNMENT));
+            values.add(userTypes.checkDomain(
+                    context.getCoercions().coerce(value, type, CastContext.ASSIGNMENT), columns.get(values.size())));
         }
         if (!syntax.withOrdinality()) {
             return new BoundQuery(projection.build(), names, values);

@@ -2,9 +2,12 @@ package io.wharf.sql.parser;
 
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeName;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces string literals in the stored text of a query or expression. */
@@ -34,6 +37,29 @@ public final class LiteralReplacement {
                             .formatted(
                                     sql.substring(token.offset(), token.endOffset()),
                                     ObjectReferences.formatType(type).replaceFirst("^character(?! )", "bpchar"));
+        });
+    }
+
+    /** Casts each parameter whose declared type is user-defined, which only the binder can resolve. */
+    static String addParameterCasts(String sql, List<SqlType> types) {
+        if (types.stream().allMatch(type -> type.findScalarName() == null)) {
+            return sql;
+        }
+        return replaceTokens(sql, token -> {
+            if (token.kind() != TokenKind.PARAMETER || token.number() < 1 || token.number() > types.size()) {
+                return null;
+            }
+            SqlType type = types.get((int) token.number() - 1);
+            TypeName name = type.findScalarName();
+            return name == null
+                    ? null
+                    : "($%d::%s%s)"
+                            .formatted(
+                                    token.number(),
+                                    name.parts().stream()
+                                            .map(Keywords::quoteIdentifier)
+                                            .collect(Collectors.joining(".")),
+                                    type.elementType() == null ? "" : "[]");
         });
     }
 

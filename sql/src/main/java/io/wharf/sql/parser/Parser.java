@@ -233,7 +233,7 @@ public final class Parser {
                 parameterTypes.stream()
                         .map(type -> type.findScalarName() == null ? type.removeModifiers() : SqlType.UNKNOWN)
                         .toList(),
-                tokens.getTextSince(offset)));
+                LiteralReplacement.addParameterCasts(tokens.getTextSince(offset), parameterTypes)));
     }
 
     private StatementSyntax parseDeclare() {

@@ -133,4 +133,7 @@ PREPARE pg_get_ruledef (oid, bool) AS SELECT NULL::text;
 PREPARE pg_get_triggerdef (oid, bool) AS SELECT NULL::text;
 PREPARE pg_get_statisticsobjdef_columns (oid) AS SELECT NULL::text;
 PREPARE pg_relation_is_publishable (oid) AS SELECT false;
-PREPARE pg_partition_ancestors (oid) AS SELECT unnest('{}'::oid[]);
+PREPARE wharf_list_ancestors (oid) AS
+SELECT array_remove(ARRAY[oid, inhparent], NULL) FROM pg_class LEFT JOIN pg_inherits ON inhrelid = oid
+WHERE oid = $1 AND (relispartition OR relkind = 'p');
+PREPARE pg_partition_ancestors (oid) AS SELECT unnest(wharf_list_ancestors($1));
