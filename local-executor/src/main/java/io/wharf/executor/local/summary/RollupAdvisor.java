@@ -26,7 +26,7 @@ final class RollupAdvisor {
     static final int MAX_MEASURE_COUNT = 12;
 
     /** Fewer statements, or values of their parameters, are served as well by a summary each. */
-    private static final int MIN_STATEMENT_COUNT = 4;
+    private static final int MIN_STATEMENT_COUNT = 24;
 
     private static final int MAX_ENTRY_COUNT = 1024;
 
