@@ -101,6 +101,27 @@ public final class MutatingDatabase implements AutoCloseable {
         return new TableDefinition(id, "public", name, columns, List.of(0), columns.size() + 1);
     }
 
+    /** Creates a second dimension table, whose keys are some of the customer ids. */
+    public void createLabels() {
+        TableDefinition labels = createTable(
+                3,
+                "labels",
+                List.of("id", "rank", "code", "title"),
+                List.of(SqlType.BIGINT, SqlType.INTEGER, SqlType.INTEGER, SqlType.TEXT));
+        commitChanges(Workspace.begin(state)
+                .applySchemaChanges(List.of(new SchemaChange.CreateRelation(labels)))
+                .toChanges());
+        try (TableWriter writer =
+                Workspace.begin(state).openWriter(labels.id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.appendRows(RowBatch.of(
+                    labels.getColumnTypes(),
+                    LongStream.range(0, 100)
+                            .mapToObj(id -> List.<Object>of(id, id % 3, id, "label " + id % 7))
+                            .toList()));
+            commitChanges(writer.finish().toChanges());
+        }
+    }
+
     public TableStorage getStorage() {
         return storage;
     }

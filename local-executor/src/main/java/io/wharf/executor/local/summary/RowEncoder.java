@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,15 +79,22 @@ final class RowEncoder {
         Iterables.concat(keys, measures)
                 .forEach(column -> symbols.addAll(Expressions.getReferencedSymbols(column.getExpression())));
         this.joins = RollupColumn.collectJoins(Iterables.concat(keys, measures));
-        this.joinedColumns = joins.stream()
-                .map(join -> sharedJoins.compute(
-                        join,
-                        (_, known) -> known != null && known.canSupply(symbols)
-                                ? known
-                                : new JoinedColumns(source, join, symbols)))
-                .toList();
+        this.joinedColumns = joins.stream().map(this::openJoin).toList();
         this.minValue = minValue;
         this.changeAccess = source.createAccess(symbols, joins, new ValueRange(minValue, Long.MAX_VALUE));
+    }
+
+    /** The joins of one column to different tables have the same symbol ids, so each gets only the symbols of its own columns. */
+    private JoinedColumns openJoin(RollupJoin join) {
+        Set<Symbol> joinedSymbols = Stream.concat(keys.stream(), measures.stream())
+                .filter(column -> column.getJoins().contains(join))
+                .flatMap(column -> Expressions.getReferencedSymbols(column.getExpression()).stream())
+                .collect(Collectors.toSet());
+        return sharedJoins.compute(
+                join,
+                (_, known) -> known != null && known.canSupply(joinedSymbols)
+                        ? known
+                        : new JoinedColumns(source, join, joinedSymbols));
     }
 
     RowEncoder removeColumns() {

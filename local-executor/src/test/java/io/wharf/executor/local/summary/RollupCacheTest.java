@@ -129,6 +129,19 @@ class RollupCacheTest {
     }
 
     @Test
+    void joinsOneColumnToSeveralTables() {
+        database.createLabels();
+        List<String> statements = List.of(
+                "SELECT c.name, count(*) FROM facts JOIN customers c ON c.id = customer WHERE {time} GROUP BY 1",
+                "SELECT l.rank, count(*) FROM facts JOIN labels l ON l.id = customer WHERE {time} GROUP BY 1",
+                "SELECT l.title, count(*) FROM facts JOIN labels l ON l.id = customer WHERE {time} GROUP BY 1");
+        statements.forEach(statement -> fixture.repeatQuery(formatQuery(statement)));
+        database.insertFacts(200);
+        database.changeCustomer(1, true);
+        checkRollupAnswers(statements);
+    }
+
+    @Test
     void concurrentQueriesSeeTheirOwnSnapshots() {
         List<DatabaseSnapshot> snapshots = new ArrayList<>();
         for (int index = 0; index < 20; index++) {
