@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -95,6 +96,13 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
     void endNodes(String signalName, List<Node> nodes) throws IOException {
         sendSignal(signalName, nodes);
         long deadline = Clock.getNanos() + TIMEOUT.toNanos();
+        // While storage nodes are exiting, the status command would wait for its timeout.
+        for (Node node : nodes) {
+            ProcessHandle.of(node.processId)
+                    .ifPresent(process -> process.onExit()
+                            .completeOnTimeout(process, 1, TimeUnit.SECONDS)
+                            .join());
+        }
         while (new ObjectMapper()
                 .readTree(runClusterCommand("status", "--json"))
                 .path("nodes")

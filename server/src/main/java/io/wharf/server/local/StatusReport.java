@@ -143,7 +143,11 @@ public record StatusReport(
                 return status.get(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException | ExecutionException exception) {
                 List<NodeState> states = nodes.stream()
-                        .filter(entry -> entry.node.isCompute() && entry.pid != null)
+                        .filter(entry -> entry.node.isCompute()
+                                && entry.pid != null
+                                && ProcessHandle.of(entry.pid)
+                                        .flatMap(process -> process.info().command())
+                                        .isPresent())
                         .gather(Gatherers.mapConcurrent(
                                 nodes.size(),
                                 entry -> MonitoringServer.probeState(entry.node.host(), entry.node.httpPort())))

@@ -58,7 +58,8 @@ record CodeWarmer(Configuration configuration, Path directory) {
             return false;
         }
         return group.isEmpty()
-                || topology.getUpNodes().isEmpty()
+                || (topology.getUpNodes().isEmpty()
+                        && group.stream().allMatch(node -> node.state() == NodeRecord.State.STOPPED))
                 || group.stream()
                         .filter(NodeRecord::isUp)
                         .limit(MAX_PROBED_PEER_COUNT)

@@ -33,6 +33,8 @@ class CodeWarmerTest {
         assertThat(canDelayStart(stopped.registerNode(PEER), true)).isTrue();
 
         assertThat(canDelayStart(stopped, true)).isFalse();
+        assertThat(canDelayStart(running.evictNodes(running.getUpNodes(), _ -> true), false))
+                .isFalse();
         assertThat(canDelayStart(stopped.registerNode(PEER), false)).isFalse();
         assertThat(canDelayStart(running.registerNode(PEER), true)).isFalse();
     }
