@@ -135,6 +135,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public Optional<String> findUrl(String key) {
+        return storage.findUrl(qualifyKey(key));
+    }
+
+    @Override
     public void deleteObject(String key) {
         checkIdentity();
         storage.deleteObject(qualifyKey(key));

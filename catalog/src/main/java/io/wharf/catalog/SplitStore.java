@@ -1,5 +1,6 @@
 package io.wharf.catalog;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.store.DataKeys;
 import io.wharf.store.ObjectStore;
@@ -79,6 +80,11 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
                 .map(store ->
                         mergePages(List.of(page, store.listObjects(prefix, startAfterKey, maxKeyCount)), maxKeyCount))
                 .orElse(page);
+    }
+
+    @Override
+    public Optional<String> findUrl(String key) {
+        return findBucket(key).orElse(logStore).findUrl(key);
     }
 
     @Override

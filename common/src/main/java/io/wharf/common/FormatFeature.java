@@ -17,6 +17,7 @@ public enum FormatFeature {
     PARTIAL_ROWS(3, "a partial row"),
     CONSOLE_PORTS(3, "the port of a console in a node report"),
     SUBSCRIPTIONS(3, "a subscription"),
+    ICEBERG_TABLES(3, "publishing a table for Iceberg readers"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     VOTE_BATCHES(2, "a batch of storage votes"),

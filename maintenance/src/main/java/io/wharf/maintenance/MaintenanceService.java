@@ -145,7 +145,8 @@ public final class MaintenanceService implements AutoCloseable {
         garbageCollector.collectGarbage(getAssignedDatabases());
     }
 
-    private List<DatabaseRecord> listLiveDatabases() {
+    /** Returns the databases that this node maintains. */
+    public List<DatabaseRecord> listLiveDatabases() {
         return getAssignedDatabases().stream()
                 .filter(database -> !database.dropped())
                 .toList();

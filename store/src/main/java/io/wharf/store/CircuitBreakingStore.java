@@ -112,6 +112,11 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
+    public Optional<String> findUrl(String key) {
+        return store.findUrl(key);
+    }
+
+    @Override
     public void deleteObject(String key) {
         var _ = runRequest(() -> {
             store.deleteObject(key);

@@ -75,6 +75,11 @@ public interface ObjectStore {
                 .toList();
     }
 
+    /** Returns the URL at which other programs can read a new object with {@code key}, or empty if it is not stored in a bucket. */
+    default Optional<String> findUrl(String key) {
+        return Optional.empty();
+    }
+
     /** Returns how often the store has asked this client to lower its request rate. */
     default long getThrottledRequestCount() {
         return 0;

@@ -23,11 +23,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -279,6 +281,22 @@ public final class TestCluster implements AutoCloseable {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
+    }
+
+    /** Returns each row as its values, joined with bars. */
+    public static List<String> queryRows(Connection connection, String sql) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            while (result.next()) {
+                StringJoiner row = new StringJoiner("|");
+                for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
+                    row.add(result.getString(number));
+                }
+                rows.add(row.toString());
+            }
+        }
+        return rows;
     }
 
     public static long queryLong(Connection connection, String sql) throws SQLException {

@@ -3,12 +3,15 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.JsonObjects;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
+import io.wharf.commit.log.IcebergRegistry;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
@@ -28,6 +31,7 @@ import io.wharf.table.write.Workspace;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,6 +82,36 @@ class GarbageCollectionTest extends InProcessCluster {
                     .hasSize(10)
                     .allSatisfy((id, value) -> assertThat(value).isZero());
         }
+        collectUntilOnlyRemain(Set.of());
+    }
+
+    @Test
+    void keepsTheFilesOfCurrentAndRetiredIcebergSnapshotsWithoutAPin() {
+        IcebergRegistry registry = new IcebergRegistry(openLog(atOwner));
+        Set<String> retiredKeys = listReferencedKeys();
+        rewriteTable(1);
+        Set<String> expectedKeys = new HashSet<>(listReferencedKeys());
+        IcebergRegistry.Publication publication;
+        try (PinnedSnapshot snapshot = atEtl.database.acquireSnapshot(0, true)) {
+            String inventoryKey = snapshot.getState().getUploadScope().createDataKey("inventory");
+            List<IcebergRegistry.FileEntry> files = expectedKeys.stream()
+                    .map(key -> new IcebergRegistry.FileEntry(new IcebergRegistry.ObjectEntry(key, 1, 1), null, ""))
+                    .toList();
+            new JsonObjects(store)
+                    .writeValue(
+                            inventoryKey,
+                            new IcebergRegistry.Inventory(
+                                    Map.of("source", files), "", List.of(), Maps.toMap(retiredKeys, _ -> 0L)));
+            publication = new IcebergRegistry.Publication(true, inventoryKey, null, 0, null);
+            registry.setEnabled(1, true);
+            registry.replacePublication(1, registry.readPublications().get(1L), publication);
+            expectedKeys.add(inventoryKey);
+            expectedKeys.addAll(retiredKeys);
+        }
+        rewriteTable(2);
+        rewriteTable(3);
+        collectUntilOnlyRemain(expectedKeys);
+        registry.replacePublication(1, publication, null);
         collectUntilOnlyRemain(Set.of());
     }
 

@@ -2,6 +2,7 @@ package io.wharf.cluster.process;
 
 import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static io.wharf.cluster.harness.TestCluster.queryLong;
+import static io.wharf.cluster.harness.TestCluster.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,13 +21,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -129,9 +126,9 @@ INSERT INTO original (a, d, e, i, k, l, m, r) VALUES (0, 'NaN', '-Infinity', '',
 CREATE TEMP TABLE loaded AS SELECT * FROM original LIMIT 0""");
         executeSql(connection, "COPY original TO 's3://wharf/files/types/%s' (%s)".formatted(key, exportOptions));
         executeSql(connection, "COPY loaded FROM 's3://wharf/files/types/%s' (%s)".formatted(key, loadOptions));
-        assertThat(queryRows("SELECT * FROM loaded ORDER BY a"))
+        assertThat(queryRows(connection, "SELECT * FROM loaded ORDER BY a"))
                 .hasSize(5001)
-                .isEqualTo(queryRows("SELECT * FROM original ORDER BY a"));
+                .isEqualTo(queryRows(connection, "SELECT * FROM original ORDER BY a"));
     }
 
     @Test
@@ -145,7 +142,7 @@ CREATE TEMP TABLE loaded AS SELECT * FROM original LIMIT 0""");
 CREATE TABLE names (serial_id serial, id serial, note text DEFAULT 'none', region text);
 COPY (SELECT 6 AS id) TO 's3://wharf/files/names/region=north/';
 COPY names FROM 's3://wharf/files/names' (SKIP_COLUMN extra)""");
-        assertThat(queryRows("SELECT id, note, region FROM names ORDER BY id"))
+        assertThat(queryRows(connection, "SELECT id, note, region FROM names ORDER BY id"))
                 .containsExactly(
                         "1|first|east",
                         "2|null|east",
@@ -175,7 +172,7 @@ CREATE TABLE children (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int R
         String copy = "COPY children FROM 's3://wharf/files/children.json' (ON_ERROR ignore)";
         assertError(copy, "23503", "foreign key");
         executeSql(connection, "INSERT INTO parents VALUES (1), (2), (3); " + copy);
-        assertThat(queryRows("SELECT * FROM children")).containsExactly("2|1|small|4");
+        assertThat(queryRows(connection, "SELECT * FROM children")).containsExactly("2|1|small|4");
     }
 
     @Test
@@ -189,7 +186,7 @@ CREATE TABLE children (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int R
         Files.writeString(file, "{\"id\":1}\n\n{\"note\":\"too long\"}\n");
         assertThat(Programs.runWharf(arguments).errors()).contains("line 3, column note");
         executeSql(connection, "SET read_consistency = strong");
-        assertThat(queryRows("SELECT * FROM command_rows ORDER BY id"))
+        assertThat(queryRows(connection, "SELECT * FROM command_rows ORDER BY id"))
                 .containsExactly("1|none|null", "2|null|{a}", "3|none|null");
     }
 
@@ -207,8 +204,8 @@ CREATE TABLE children (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int R
         assertError(copy + ", ON_ERROR ignore, REJECT_LIMIT 3)", "22P02", "REJECT_LIMIT (3)");
         assertThat(queryLong(connection, "SELECT count(*) FROM bad")).isZero();
         executeSql(connection, copy + ", ON_ERROR ignore)");
-        assertThat(queryRows("SELECT id FROM bad ORDER BY id")).containsExactly("1", "6");
-        assertThat(queryRows("SELECT line_number, sqlstate, row_text FROM bad_rejected_rows ORDER BY 1"))
+        assertThat(queryRows(connection, "SELECT id FROM bad ORDER BY id")).containsExactly("1", "6");
+        assertThat(queryRows(connection, "SELECT line_number, sqlstate, row_text FROM bad_rejected_rows ORDER BY 1"))
                 .containsExactly("4|22P02|x,b", "5|23514|-3,c", "6|23502|,d", "7|22P04|5,e,f");
         assertError(copy + ", ON_ERROR ignore)", "23505", "duplicate key");
     }
@@ -219,8 +216,9 @@ CREATE TABLE children (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int R
         executeSql(
                 connection,
                 "CREATE TEMP TABLE documents (id int); COPY documents FROM 's3://wharf/files/json/' (ON_ERROR ignore)");
-        assertThat(queryRows("SELECT id FROM documents ORDER BY id")).containsExactly("1", "7");
-        assertThat(queryRows("SELECT line_number FROM documents_rejected_rows ORDER BY 1"))
+        assertThat(queryRows(connection, "SELECT id FROM documents ORDER BY id"))
+                .containsExactly("1", "7");
+        assertThat(queryRows(connection, "SELECT line_number FROM documents_rejected_rows ORDER BY 1"))
                 .containsExactly("2", "3", "4", "5", "6");
         for (String key : List.of("damaged.json.gz", "damaged.json.zst", "damaged.parquet")) {
             executeSql(connection, "COPY (SELECT generate_series(1, 200000) AS id) TO 's3://wharf/files/" + key + "'");
@@ -242,7 +240,7 @@ CREATE TABLE divided (id bigint PRIMARY KEY CHECK (id % 300000 <> 0), name text,
 COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_ROWS public."Rejects", LOADED_FILES)""");
         assertThat(queryLong(connection, "SELECT sum(id) FROM divided WHERE name = md5(id::text)"))
                 .isEqualTo(LARGE_SUM - 900_000);
-        assertThat(queryRows("SELECT line_number, row_text::jsonb->>'id' FROM \"Rejects\" ORDER BY 1"))
+        assertThat(queryRows(connection, "SELECT line_number, row_text::jsonb->>'id' FROM \"Rejects\" ORDER BY 1"))
                 .containsExactly("300000|300000", "600000|600000");
         assertThat(queryLong(connection, "SELECT row_count FROM divided_loaded_files"))
                 .isEqualTo(LARGE_ROW_COUNT - 2);
@@ -265,7 +263,7 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
         cluster.executeSql(WORKER, copy);
         assertError("COMMIT", "40001", "could not serialize");
         executeSql(connection, copy);
-        assertThat(queryRows("SELECT id FROM events ORDER BY id")).containsExactly("0", "1", "2");
+        assertThat(queryRows(connection, "SELECT id FROM events ORDER BY id")).containsExactly("0", "1", "2");
         executeSql(connection, "CREATE TABLE other_events (id int)");
         assertError(
                 "COPY other_events FROM 's3://wharf/files/events/' (LOADED_FILES events_loaded_files)",
@@ -286,8 +284,9 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
                 connection, "BEGIN; " + upsert + "; COPY counters FROM 's3://wharf/files/catch-up.csv' (LOADED_FILES)");
         cluster.executeSql(WORKER, upsert);
         executeSql(connection, "COMMIT");
-        assertThat(queryRows("SELECT * FROM counters ORDER BY id")).containsExactly("1|2", "2|0", "3|0");
-        assertThat(queryRows("SELECT row_count FROM counters_loaded_files")).containsExactly("2");
+        assertThat(queryRows(connection, "SELECT * FROM counters ORDER BY id")).containsExactly("1|2", "2|0", "3|0");
+        assertThat(queryRows(connection, "SELECT row_count FROM counters_loaded_files"))
+                .containsExactly("2");
     }
 
     @Test
@@ -404,20 +403,5 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
                         error -> assertThat(error.getSQLState())
                                 .as(error.getMessage())
                                 .isEqualTo(expectedState));
-    }
-
-    private List<String> queryRows(String sql) throws SQLException {
-        List<String> rows = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(sql)) {
-            while (result.next()) {
-                StringJoiner row = new StringJoiner("|");
-                for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
-                    row.add(result.getString(number));
-                }
-                rows.add(row.toString());
-            }
-        }
-        return rows;
     }
 }

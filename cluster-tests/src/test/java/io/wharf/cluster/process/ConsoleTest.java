@@ -152,7 +152,7 @@ class ConsoleTest {
             throws IOException {
         FakeHttpExchange exchange = new FakeHttpExchange(clientAddress, serverAddress);
         exchange.getRequestHeaders().set("X-Forwarded-For", "127.0.0.1");
-        new ConsoleHandler(null, "ingest", null, null).handle(exchange);
+        new ConsoleHandler(null, "ingest", null, null, null).handle(exchange);
         assertThat(exchange.getResponseCode()).isEqualTo(expectedStatus);
         assertThat(exchange.getResponseHeaders().containsKey("WWW-Authenticate"))
                 .isEqualTo(expectedStatus == 401);

@@ -78,6 +78,10 @@ public final class ManifestLog {
         return databasePrefix + "locks";
     }
 
+    public String getIcebergRegistryKey() {
+        return databasePrefix + "iceberg";
+    }
+
     public String getEntryPrefix() {
         return entryPrefix;
     }

@@ -186,6 +186,14 @@ public final class Principal {
         }
     }
 
+    /** Returns whether the role has SELECT on all columns of {@code table}, and no policy applies to it. */
+    public boolean canReadAllRows(Securable table) {
+        return hasPrivilege(table, Privilege.SELECT)
+                && new StatementRoles(this, true)
+                        .selectPolicies(table.getAccessList(getPolicy()), null)
+                        .isEmpty();
+    }
+
     public void requireGroupUsage(String groupName) {
         requirePrivilege(Securable.createForGroup(groupName), Privilege.USAGE);
     }

@@ -265,10 +265,7 @@ public final class SessionAccess {
         SchemaCatalog catalog = snapshots.getCatalog(false);
         boolean isReadable = catalog.findRelation(subject.schemaName(), subject.tableName())
                 .map(table -> database.getRelation(catalog, table))
-                .filter(table -> principal.hasPrivilege(table, Privilege.SELECT)
-                        && new StatementRoles(principal, true)
-                                .selectPolicies(table.getAccessList(principal.getPolicy()), null)
-                                .isEmpty())
+                .filter(principal::canReadAllRows)
                 .isPresent();
         if (isReadable) {
             return error;

@@ -9,12 +9,16 @@ import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.HistoryRetention;
+import io.wharf.commit.log.IcebergRegistry;
+import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.format.TextFormat;
 import io.wharf.engine.access.GrantEditor;
 import io.wharf.engine.access.PolicyStore;
@@ -23,10 +27,12 @@ import io.wharf.engine.access.RoleEditor;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.engine.transaction.Transaction;
+import io.wharf.sql.binder.Binder;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.SubscriptionCommand;
+import io.wharf.sql.system.SystemCatalog;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -53,6 +59,7 @@ final class ClusterCommands {
             case Command.DropDatabase drop -> runCommand("DROP DATABASE", () -> dropDatabase(drop));
             case SubscriptionCommand subscription ->
                 runCommand(subscription.getCommandTag(), () -> changeSubscription(subscription));
+            case Command.SetIcebergPublication set -> runCommand("ALTER TABLE", () -> setIcebergPublication(set));
             case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
             case Command.SetHistoryRetention set -> runCommand("ALTER DATABASE", () -> setHistoryRetention(set));
             case AccessCommand.CreateRole create ->
@@ -168,6 +175,32 @@ final class ClusterCommands {
             // The session's next statement must see the schema that the command may have created.
             session.database.acquireSnapshot(true).close();
         });
+    }
+
+    private void setIcebergPublication(Command.SetIcebergPublication command) {
+        session.getAccess().getCurrentPrincipal().requireSuperuser("publish a table for Iceberg readers");
+        commitService.requireFeature(FormatFeature.ICEBERG_TABLES);
+        RelationDefinition table = session.bindInEnvironment(
+                session.database.getCatalog(true),
+                session.settings.getValues(),
+                new SearchPathFilter(session.getAccess(), false),
+                environment -> Binder.resolveRelation(command.tableName(), environment));
+        if (!(table instanceof TableDefinition)
+                || table.schemaName().startsWith("pg_")
+                || SystemCatalog.isSystemSchema(table.schemaName())) {
+            throw new WharfException(
+                    SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a permanent user table".formatted(table.name()));
+        }
+        ManifestLog log = new ManifestLog(
+                commitService.getEnvironment().store(),
+                session.database.getDatabase().getId());
+        if (log.getStore().findUrl(log.getDataPrefix()).isEmpty()) {
+            throw new WharfException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "Iceberg readers need the data files in a bucket")
+                    .withHint("Set storage.s3, or set storage.data_s3 and run wharf cluster move-data.");
+        }
+        session.commitToSharedCatalog(() -> new IcebergRegistry(log).setEnabled(table.id(), command.enabled()));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {

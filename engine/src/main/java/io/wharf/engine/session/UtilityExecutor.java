@@ -61,6 +61,7 @@ final class UtilityExecutor {
                 case Command.CreateDatabase _ -> "CREATE DATABASE";
                 case Command.DropDatabase _ -> "DROP DATABASE";
                 case Command.DiscardAll _ -> "DISCARD ALL";
+                case Command.SetIcebergPublication _ -> "ALTER TABLE ... ICEBERG";
                 case SubscriptionCommand subscription -> subscription.getCommandTag();
                 case null, default -> irreversibleTag;
             };

@@ -51,7 +51,7 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterBoundPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterPrefix()));
-        deleter.deleteObjects(List.of(log.getTakeoverKey(), log.getLockTableKey()));
+        deleter.deleteObjects(List.of(log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));
     }
 }

@@ -3,12 +3,14 @@ package io.wharf.maintenance.collection;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Ordering;
+import com.google.common.collect.Sets;
 import io.wharf.commit.Counters;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
+import io.wharf.commit.log.IcebergRegistry;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
@@ -71,6 +73,10 @@ final class LiveDatabaseCollector implements Collector {
     private final ArrayDeque<VersionSample> versionSamples = new ArrayDeque<>();
     private final Map<String, Long> deadVersionsByKey = new HashMap<>();
     private final ReferencedObjects referencedObjects = new ReferencedObjects();
+
+    /** The dead objects that Iceberg readers may use. They have no marks, whose limit they could exhaust. */
+    private final Set<String> publishedKeys = new HashSet<>();
+
     private long horizonVersion;
     private @Nullable LogRoot horizonRoot;
     private long expiredVersion;
@@ -186,6 +192,7 @@ final class LiveDatabaseCollector implements Collector {
         if (!hasUndecidedUploads
                 && !hasOmittedKeys
                 && deadVersionsByKey.isEmpty()
+                && publishedKeys.isEmpty()
                 && root.floorVersion() >= horizonVersion) {
             nextRoundNanos = ticker.read() + SETTLED_INTERVAL.toNanos();
         }
@@ -228,8 +235,22 @@ final class LiveDatabaseCollector implements Collector {
         unmarkSharedObjects(head);
         Set<String> keys =
                 listDeletableKeys(lastDeadVersion, head.revokedUploads().getShares(), pins);
+        withholdPublishedKeys(keys);
         deleter.deleteObjects(List.copyOf(keys));
         keys.forEach(deadVersionsByKey::remove);
+    }
+
+    /** Removes the objects of Iceberg snapshots from {@code deletableKeys}, and makes those that have left all snapshots candidates again. */
+    private void withholdPublishedKeys(Set<String> deletableKeys) {
+        if (deletableKeys.isEmpty() && publishedKeys.isEmpty()) {
+            return;
+        }
+        Set<String> protectedKeys = new IcebergRegistry(log).listProtectedKeys();
+        referencedObjects.addReleasedKeys(List.copyOf(Sets.difference(publishedKeys, protectedKeys)));
+        publishedKeys.addAll(deletableKeys);
+        publishedKeys.retainAll(protectedKeys);
+        deletableKeys.removeAll(protectedKeys);
+        publishedKeys.forEach(deadVersionsByKey::remove);
     }
 
     /**
@@ -377,6 +398,7 @@ final class LiveDatabaseCollector implements Collector {
     /** Objects whose key holds no version were not written by Wharf, and are left alone. */
     private boolean isCandidate(String key) {
         return !deadVersionsByKey.containsKey(key)
+                && !publishedKeys.contains(key)
                 && ManifestLog.findKeyVersion(key).isPresent();
     }
 

@@ -129,7 +129,7 @@ public final class StorageVerifier {
     }
 
     private List<String> listJsonKeys(ManifestLog log) {
-        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey()));
+        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey(), log.getIcebergRegistryKey()));
         for (String prefix : List.of(log.getCounterPrefix(), log.getCounterBoundPrefix(), log.getOutcomePrefix())) {
             store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
         }

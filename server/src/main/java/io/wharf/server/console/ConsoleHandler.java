@@ -9,6 +9,7 @@ import io.wharf.common.WharfException;
 import io.wharf.engine.Engine;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Visibility;
+import io.wharf.server.iceberg.RestCatalog;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.subscription.SubscriptionService;
 import io.wharf.store.StoreUnavailableException;
@@ -21,7 +22,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the console to the roles that may connect to this node. HTTP Basic authentication sends the password
+ * Serves the console and the Iceberg catalog to the roles that may connect to this node. HTTP Basic authentication sends the password
  * unencrypted, so only clients on this host are served.
  */
 public final class ConsoleHandler implements HttpHandler {
@@ -32,8 +33,15 @@ public final class ConsoleHandler implements HttpHandler {
     private final String groupName;
     private final ClusterSampler sampler;
     private final SubscriptionService subscriptions;
+    private final RestCatalog icebergCatalog;
 
-    public ConsoleHandler(Engine engine, String groupName, ClusterSampler sampler, SubscriptionService subscriptions) {
+    public ConsoleHandler(
+            Engine engine,
+            String groupName,
+            ClusterSampler sampler,
+            SubscriptionService subscriptions,
+            RestCatalog icebergCatalog) {
+        this.icebergCatalog = icebergCatalog;
         this.subscriptions = subscriptions;
         this.engine = engine;
         this.groupName = groupName;
@@ -51,7 +59,7 @@ public final class ConsoleHandler implements HttpHandler {
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/console.js")) {
             MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/javascript", ConsoleFrame.SCRIPT);
-        } else if (!Set.of("/", "/history", "/subscriptions").contains(path)) {
+        } else if (!Set.of("/", "/history", "/subscriptions").contains(path) && !isCatalogRequest(exchange)) {
             sendError(
                     exchange,
                     HttpURLConnection.HTTP_NOT_FOUND,
@@ -89,6 +97,10 @@ public final class ConsoleHandler implements HttpHandler {
             return;
         }
         viewer.get().requireGroupUsage(groupName);
+        if (isCatalogRequest(exchange)) {
+            icebergCatalog.serveRequest(exchange, viewer.get());
+            return;
+        }
         Visibility visibility = new Visibility(viewer.get(), groupName);
         ClusterSample sample = sampler.getSample();
         String path = exchange.getRequestURI().getPath();
@@ -116,6 +128,10 @@ public final class ConsoleHandler implements HttpHandler {
         }
         String[] credentials = new String(BaseEncoding.base64().decode(token), StandardCharsets.UTF_8).split(":", 2);
         return credentials.length == 2 ? engine.authenticateUser(credentials[0], credentials[1]) : Optional.empty();
+    }
+
+    private static boolean isCatalogRequest(HttpExchange exchange) {
+        return exchange.getRequestURI().getRawPath().startsWith(RestCatalog.PATH_PREFIX);
     }
 
     private static boolean isFromThisHost(HttpExchange exchange) {

@@ -4,8 +4,8 @@ import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.server.TextVectors;
 import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.math.BigDecimal;
@@ -51,23 +51,10 @@ final class ExportColumn {
 
     /** Returns {@code vector} with the type of {@link #getVectorType}. */
     ColumnVector convertVector(ColumnVector vector) {
-        if (vector.getType().equals(getVectorType())) {
-            return vector;
-        }
-        VectorBuilder builder = new VectorBuilder(getVectorType(), vector.size());
-        boolean isText = Objects.requireNonNullElse(getVectorType().elementType(), getVectorType())
-                .equals(SqlType.TEXT);
-        for (int index = 0; index < vector.size(); index++) {
-            builder.appendValue(isText ? formatScalars(vector.getValue(index)) : vector.getValue(index));
-        }
-        return builder.build();
-    }
-
-    private @Nullable Object formatScalars(@Nullable Object value) {
-        if (value instanceof List<?> elements) {
-            return elements.stream().map(this::formatScalars).toList();
-        }
-        return value == null ? null : TextFormat.formatValue(value, scalarType, ZoneOffset.UTC);
+        return Objects.requireNonNullElse(getVectorType().elementType(), getVectorType())
+                        .equals(scalarType)
+                ? vector
+                : TextVectors.formatVector(vector);
     }
 
     /** Returns the select item that converts {@code sql}, an expression of {@link #getVectorType}. */

@@ -3,13 +3,11 @@ package io.wharf.server.load;
 import io.wharf.data.DateTimes;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
-import io.wharf.data.vector.VectorBuilder;
 import io.wharf.duckdb.DuckDbTypes;
+import io.wharf.server.TextVectors;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -61,14 +59,6 @@ final class ExactCasts {
         for (int index = 0; index < vector.size(); index++) {
             isInRange &= values[index] >= MIN_DAY * unitsPerDay && values[index] <= MAX_DAY * unitsPerDay;
         }
-        if (isInRange) {
-            return vector;
-        }
-        VectorBuilder texts = new VectorBuilder(SqlType.TEXT, vector.size());
-        for (int index = 0; index < vector.size(); index++) {
-            texts.appendValue(
-                    vector.isNull(index) ? null : TextFormat.formatValue(values[index], type, ZoneOffset.UTC));
-        }
-        return texts.build();
+        return isInRange ? vector : TextVectors.formatVector(vector);
     }
 }

@@ -48,6 +48,8 @@ import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.console.ActivityRecorder;
 import io.wharf.server.console.ClusterSampler;
 import io.wharf.server.console.ConsoleHandler;
+import io.wharf.server.iceberg.IcebergPublisher;
+import io.wharf.server.iceberg.RestCatalog;
 import io.wharf.server.subscription.SubscriptionService;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
@@ -192,6 +194,11 @@ public record ComputeNode(
         MaintenanceService maintenance = runtime.addService(MaintenanceService.start(
                 commits, Duration.ofSeconds(configuration.compute().retentionSeconds())));
 
+        runtime.addService(new IcebergPublisher(
+                commits,
+                maintenance::listLiveDatabases,
+                Duration.ofSeconds(configuration.compute().retentionSeconds())));
+
         Engine engine = runtime.addService(new Engine(
                 catalog,
                 commits,
@@ -231,7 +238,8 @@ public record ComputeNode(
                 new ClusterSampler(commits, configuration.storage().witnesses().size());
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);
         engine.supplySystemTable("wharf_index_advice", localExecutor.getColumnCache()::listUnindexedScans);
-        runtime.serveConsole(new ConsoleHandler(engine, address.groupName(), sampler, subscriptions));
+        runtime.serveConsole(
+                new ConsoleHandler(engine, address.groupName(), sampler, subscriptions, new RestCatalog(commits)));
         runtime.setCauseSupplier(() -> describeOversizedDatabases(commits.countOversizedDatabases()));
         runtime.markStarted(() -> !logStore.isAvailable()
                 ? NodeState.UNAVAILABLE

@@ -137,6 +137,9 @@ public sealed interface Command
 
     record DiscardAll() implements Utility {}
 
+    /** ALTER TABLE ... ENABLE ICEBERG or DISABLE ICEBERG. */
+    record SetIcebergPublication(List<String> tableName, boolean enabled) implements Utility {}
+
     /** A statement about objects that no session can have, such as UNLISTEN. */
     record NoOperation(String commandTag) implements Utility {}
 

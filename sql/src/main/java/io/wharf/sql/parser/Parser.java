@@ -154,6 +154,10 @@ public final class Parser {
         if (tokens.peek().kind() != TokenKind.WORD) {
             return queries.parseQuery();
         }
+        Command iceberg = parseIcebergPublication();
+        if (iceberg != null) {
+            return new UtilityStatement(iceberg);
+        }
         Command subscription = new SubscriptionParser(tokens).parseCommand();
         if (subscription != null) {
             return new UtilityStatement(subscription);
@@ -247,5 +251,25 @@ public final class Parser {
         boolean withHold = !tokens.accept("without", "hold") && tokens.accept("with", "hold");
         tokens.expect("for");
         return new StatementSyntax.DeclareStatement(name, withHold, queries.parseQuery());
+    }
+
+    /** Returns null without consuming a token if the next statement is of another kind. */
+    private @Nullable Command parseIcebergPublication() {
+        if (!tokens.isAt("alter", "table")) {
+            return null;
+        }
+        int actionIndex = 3;
+        while (tokens.peek(actionIndex).matches(".")) {
+            actionIndex += 2;
+        }
+        if (!tokens.peek(actionIndex).matchesAny(Set.of("enable", "disable"))
+                || !tokens.peek(actionIndex + 1).matches("iceberg")) {
+            return null;
+        }
+        tokens.expect("alter", "table");
+        Command command = new Command.SetIcebergPublication(
+                tokens.parseQualifiedName().parts(), tokens.next().matches("enable"));
+        tokens.expect("iceberg");
+        return command;
     }
 }

@@ -3,6 +3,7 @@ package io.wharf.store.s3;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -255,6 +256,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             continuationToken = page.isTruncated() ? page.nextContinuationToken() : null;
         } while (continuationToken != null && objects.size() < maxKeyCount);
         return new ObjectPage(objects, continuationToken != null);
+    }
+
+    @Override
+    public Optional<String> findUrl(String key) {
+        return Optional.of(getLocation() + key);
     }
 
     @Override

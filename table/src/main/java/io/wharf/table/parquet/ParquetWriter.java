@@ -63,6 +63,13 @@ public final class ParquetWriter {
         return layouts.get(columnIndex).shortDecimalType();
     }
 
+    /** Gives the columns, which are scalars, the ids by which Iceberg readers find them. */
+    public void setFieldIds(int... fieldIds) {
+        for (int index = 0; index < fieldIds.length; index++) {
+            schema.getElements().get(index + 1).setField_id(fieldIds[index]);
+        }
+    }
+
     public int getRowGroupCount() {
         return Math.ceilDiv(rowCount, ROW_GROUP_ROW_COUNT);
     }

@@ -1,0 +1,120 @@
+package io.wharf.commit.log;
+
+import io.wharf.catalog.JsonObjects;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one database that are published for Iceberg readers. See docs/iceberg.md. */
+public final class IcebergRegistry {
+    /**
+     * The state of one table, which changes by compare-and-swap.
+     *
+     * @param inventoryKey the key of its {@link Inventory}, or null before the first snapshot
+     * @param metadataKey the key of the current Iceberg metadata, or null if there is none
+     * @param currentMicros a time, by the cluster's clock, at which that had all commits
+     * @param error why the last attempt to publish failed, or null
+     */
+    public record Publication(
+            boolean enabled,
+            @Nullable String inventoryKey,
+            @Nullable String metadataKey,
+            long currentMicros,
+            @Nullable String error) {}
+
+    public record ObjectEntry(String key, long sizeBytes, int rowCount) {}
+
+    /** Consecutive positions of a segment, in its own file or in a copy, and the position delete file for them. */
+    public record FileEntry(ObjectEntry data, @Nullable ObjectEntry deletes, String deletesDigest) {}
+
+    /**
+     * The objects that readers of one table may use.
+     *
+     * @param filesBySourceId the files of the current snapshot, by the identity of the rows and columns that they hold
+     * @param retiredMicrosByKey when each object of an earlier snapshot was last needed
+     */
+    public record Inventory(
+            Map<String, List<FileEntry>> filesBySourceId,
+            String schemaJson,
+            List<String> metadataKeys,
+            Map<String, Long> retiredMicrosByKey) {
+        public static final Inventory EMPTY = new Inventory(Map.of(), "", List.of(), Map.of());
+
+        public Set<String> listCurrentKeys() {
+            Set<String> keys = new HashSet<>(metadataKeys);
+            filesBySourceId.values().stream()
+                    .flatMap(List::stream)
+                    .flatMap(file -> Stream.concat(Stream.of(file.data()), Stream.ofNullable(file.deletes())))
+                    .forEach(object -> keys.add(object.key()));
+            return keys;
+        }
+    }
+
+    private record Publications(Map<Long, Publication> byTableId) {}
+
+    private final JsonObjects objects;
+    private final String key;
+
+    public IcebergRegistry(ManifestLog log) {
+        objects = new JsonObjects(log.getStore());
+        key = log.getIcebergRegistryKey();
+    }
+
+    /** Returns the publications by table id. */
+    public Map<Long, Publication> readPublications() {
+        return objects.readValue(key, Publications.class)
+                .map(Publications::byTableId)
+                .orElse(Map.of());
+    }
+
+    public void setEnabled(long tableId, boolean enabled) {
+        updatePublication(
+                tableId,
+                current -> current == null
+                        ? (enabled ? new Publication(true, null, null, 0, null) : null)
+                        : new Publication(
+                                enabled,
+                                current.inventoryKey,
+                                current.metadataKey,
+                                current.currentMicros,
+                                current.error));
+    }
+
+    /** Does nothing unless the table's state is {@code expected}. A null {@code replacement} removes it. */
+    public void replacePublication(long tableId, Publication expected, @Nullable Publication replacement) {
+        updatePublication(tableId, current -> expected.equals(current) ? replacement : current);
+    }
+
+    private void updatePublication(long tableId, UnaryOperator<@Nullable Publication> update) {
+        var _ = objects.updateValue(key, Publications.class, new Publications(Map.of()), current -> {
+            Map<Long, Publication> publications = new HashMap<>(current.byTableId());
+            publications.compute(tableId, (_, publication) -> update.apply(publication));
+            return new Publications(publications);
+        });
+    }
+
+    /** An inventory is derived data, so a missing one is empty. */
+    public Inventory readInventory(Publication publication) {
+        return Optional.ofNullable(publication.inventoryKey)
+                .flatMap(inventoryKey -> objects.readValue(inventoryKey, Inventory.class))
+                .orElse(Inventory.EMPTY);
+    }
+
+    /** Returns the keys that collection must keep. A publisher holds a pin until it has registered them, so call this after reading the pins. */
+    public Set<String> listProtectedKeys() {
+        Set<String> keys = new HashSet<>();
+        for (Publication publication : readPublications().values()) {
+            Inventory inventory = readInventory(publication);
+            Optional.ofNullable(publication.inventoryKey).ifPresent(keys::add);
+            keys.addAll(inventory.listCurrentKeys());
+            keys.addAll(inventory.retiredMicrosByKey.keySet());
+        }
+        return keys;
+    }
+}

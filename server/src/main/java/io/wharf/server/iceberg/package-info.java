@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.server.iceberg;
+
+import org.jspecify.annotations.NullMarked;
