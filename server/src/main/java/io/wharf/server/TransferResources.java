@@ -16,16 +16,15 @@ public final class TransferResources {
     /** Enough for the row groups of common writers. */
     private static final long DUCKDB_MEMORY_BYTES = 512 << 20;
 
+    /** Each reader may hold a DuckDB instance, so this also bounds the memory outside the heap. */
+    public static final int READER_COUNT = Math.clamp(
+            MemoryPool.HEAP.getHeapBytes() / DUCKDB_MEMORY_BYTES,
+            2,
+            Math.max(2, Runtime.getRuntime().availableProcessors()));
+
     private final MemoryAccount account = MemoryPool.HEAP.openAccount(MemoryUse.BUCKET_FILES);
     private final Path directory;
-
-    /** Each reader may hold a DuckDB instance, so this also bounds the memory outside the heap. */
-    private final Semaphore readerPermits = new Semaphore(
-            Math.clamp(
-                    MemoryPool.HEAP.getHeapBytes() / DUCKDB_MEMORY_BYTES,
-                    2,
-                    Math.max(2, Runtime.getRuntime().availableProcessors())),
-            true);
+    private final Semaphore readerPermits = new Semaphore(READER_COUNT, true);
 
     /** {@code directory} holds only temporary files. */
     public TransferResources(Path directory) {

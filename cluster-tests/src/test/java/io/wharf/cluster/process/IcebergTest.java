@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.base.Splitter;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.server.config.PrivateFiles;
@@ -49,7 +48,7 @@ class IcebergTest {
     private static S3ObjectStore bucket;
     private static TestCluster cluster;
     private static Process spark;
-private static List<String> droppedTableKeys;
+    private static List<String> droppedTableKeys;
 
     @BeforeAll
     static void startPrograms() throws Exception {
@@ -74,9 +73,15 @@ private static List<String> droppedTableKeys;
                 "CREATE ROLE reader LOGIN PASSWORD 'secret'",
                 "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO reader");
         spark = startSpark(config);
-executeAll("CREATE TABLE dropped AS SELECT generate_series(1, 20000) AS id", "ALTER TABLE dropped ENABLE ICEBERG");
-droppedTableKeys = await().atMost(TIMEOUT).until(IcebergTest::listKeys, keys -> keys.stream().anyMatch(key -> key.endsWith(".inventory")));
-executeAll("DROP TABLE dropped", "CREATE TABLE idle AS SELECT generate_series(1, 3) AS id", "DELETE FROM idle WHERE id = 2", "ALTER TABLE idle ENABLE ICEBERG");
+        executeAll(
+                "CREATE TABLE dropped AS SELECT generate_series(1, 20000) AS id", "ALTER TABLE dropped ENABLE ICEBERG");
+        droppedTableKeys = await().atMost(TIMEOUT)
+                .until(IcebergTest::listKeys, keys -> keys.stream().anyMatch(key -> key.endsWith(".inventory")));
+        executeAll(
+                "DROP TABLE dropped",
+                "CREATE TABLE idle AS SELECT generate_series(1, 3) AS id",
+                "DELETE FROM idle WHERE id = 2",
+                "ALTER TABLE idle ENABLE ICEBERG");
     }
 
     private static Process startSpark(S3Config config) throws IOException {
@@ -283,16 +288,18 @@ CREATE TABLE typed (id int PRIMARY KEY, a smallint, b bigint, c real, d float8, 
     }
 
     /** It runs last, so that the retention passes during the other tests. */
-@Test
-@Order(Integer.MAX_VALUE)
-void collectsTheObjectsOfADroppedTableButNotThoseOfAnIdleOne() throws IOException {
-await().atMost(TIMEOUT).untilAsserted(() -> assertThat(listKeys()).doesNotContainAnyElementsOf(droppedTableKeys));
-assertThat(querySpark("SELECT id FROM idle ORDER BY id")).isEqualTo("1;3");
-}
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void collectsTheObjectsOfADroppedTableButNotThoseOfAnIdleOne() throws IOException {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(listKeys()).doesNotContainAnyElementsOf(droppedTableKeys));
+        assertThat(querySpark("SELECT id FROM idle ORDER BY id")).isEqualTo("1;3");
+    }
 
-private static List<String> listKeys() {
+    private static List<String> listKeys() {
         return bucket.listAllObjects("").stream()
-                .map(ObjectStore.ObjectSummary::key).filter(key -> key.contains("/data/"))
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(key -> key.contains("/data/"))
                 .toList();
     }
 

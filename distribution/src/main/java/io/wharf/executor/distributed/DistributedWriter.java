@@ -116,7 +116,18 @@ public final class DistributedWriter implements WriteSplitter {
     public BucketLoader createLoader(BucketStore store, QueryExecutor executor) {
         LoadWorker worker = new LoadWorker(store, executor, localWorker.getStorage());
         localWorker.setLoadWorker(worker);
-        return new DistributedLoader(worker, peerSupplier, this::createClient, settings);
+        return new DistributedLoader(
+                worker,
+                peerSupplier,
+                this::createClient,
+                // A task parses on one thread, unlike a query.
+                new ScanSettings(
+                        settings.nodeId(),
+                        settings.groupName(),
+                        settings.minRowCount(),
+                        settings.pingTimeout(),
+                        settings.minStragglerTimeout(),
+                        store.getReaderCount()));
     }
 
     /** A statement that skips repeated rows or keys needs all changes of one row or key in one part. */

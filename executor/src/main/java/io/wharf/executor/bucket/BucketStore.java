@@ -52,6 +52,9 @@ public interface BucketStore {
     /** Returns the file {@code url}, or else the data files below it, in the order of their names. */
     List<BucketFile> listFiles(String url);
 
+    /** Returns how many tasks this node reads at once. */
+    int getReaderCount();
+
     /** Reads the ranges of {@code task} in order, each into the result of {@code consumers}. The caller's statement can cancel it. */
     void readRanges(LoadTask task, ZoneId timeZone, Function<BucketFile, RowConsumer> consumers);
 

@@ -109,7 +109,8 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
         Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
         for (ColumnDefinition column : columns) {
             ColumnStatistics statistics = source instanceof DataFile file ? file.findStatistics(column.id()) : null;
-if (BOUNDED_KINDS.contains(column.type().kind()) && statistics != null
+            if (BOUNDED_KINDS.contains(column.type().kind())
+                    && statistics != null
                     && statistics.lowerBound() instanceof Long lower
                     && statistics.upperBound() instanceof Long upper) {
                 lowerBounds.put(getFieldId(column), encodeBound(column, lower));

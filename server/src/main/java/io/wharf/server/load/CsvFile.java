@@ -32,6 +32,7 @@ final class CsvFile implements InputFile {
 
     private record Field(int index, ResultColumn column, DecimalPointCheck pointCheck) {}
 
+    private final TargetTable table;
     private final CsvDialect dialect;
     private final ZoneId timeZone;
 
@@ -53,6 +54,7 @@ final class CsvFile implements InputFile {
         this.timeZone = timeZone;
         this.dialect = dialect;
         this.errors = errors;
+        this.table = table;
         BufferedReader reader = new BufferedReader(
                 new InputStreamReader(content, dialect.encoding().newDecoder()));
         try {
@@ -108,7 +110,8 @@ final class CsvFile implements InputFile {
         List<List<@Nullable String>> rows = new ArrayList<>();
         batchRecords.clear();
         long characterCount = 0;
-        while (rows.size() < BATCH_ROW_COUNT && characterCount < BATCH_CHARACTER_COUNT && hasNextRecord()) {
+        int maxRowCount = table.limitBatchRowCount(BATCH_ROW_COUNT);
+        while (rows.size() < maxRowCount && characterCount < BATCH_CHARACTER_COUNT && hasNextRecord()) {
             CSVRecord record = records.next();
             if (isEmptyRow(record)) {
                 emptyRowCount++;
@@ -155,7 +158,8 @@ final class CsvFile implements InputFile {
 
     /** In a record with all fields, {@code ""} is a value, and so is white space in a text column. */
     private boolean isEmptyRow(CSVRecord record) {
-        return record.stream().allMatch(CsvFile::isBlank)
+        return isBlank(record.get(0))
+                && record.stream().allMatch(CsvFile::isBlank)
                 && (record.size() < header.names().size()
                         || fields.stream().noneMatch(field -> {
                             String text = record.get(field.index());
@@ -187,7 +191,9 @@ final class CsvFile implements InputFile {
 
     private List<@Nullable String> convertRecord(CSVRecord record, int rowIndex) {
         int fieldCount = header.names().size();
-        if (record.size() < fieldCount || !record.stream().skip(fieldCount).allMatch(CsvFile::isBlank)) {
+        if (record.size() < fieldCount
+                || (record.size() > fieldCount
+                        && !record.stream().skip(fieldCount).allMatch(CsvFile::isBlank))) {
             errors.addError(
                     rowIndex,
                     "line " + lineNumber,

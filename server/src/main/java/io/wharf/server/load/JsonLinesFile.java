@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.common.base.Ascii;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -96,13 +97,16 @@ final class JsonLinesFile implements InputFile {
 
     @Override
     public @Nullable RowBatch readBatch() {
+        int maxRowCount = table.limitBatchRowCount(BATCH_ROW_COUNT);
         List<VectorBuilder> builders = columns.stream()
-                .map(_ -> new VectorBuilder(SqlType.TEXT, BATCH_ROW_COUNT))
+                .map(_ -> new VectorBuilder(SqlType.TEXT, maxRowCount))
                 .toList();
         Arrays.stream(absentRows).forEach(BitSet::clear);
+        // A file may spell its keys in any number of ways.
+        columnIndexesByKey.clear();
         int rowCount = 0;
         try {
-            while (rowCount < BATCH_ROW_COUNT && (position < limit || !endOfInput)) {
+            while (rowCount < maxRowCount && (position < limit || !endOfInput)) {
                 int lineEnd = findLineEnd(position);
                 if (lineEnd < limit || endOfInput) {
                     lineNumbers[rowCount] = ++lineNumber;
@@ -160,7 +164,9 @@ final class JsonLinesFile implements InputFile {
                     throw new UsageException("the line is not a JSON object");
                 }
                 for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-                    int columnIndex = columnIndexesByKey.computeIfAbsent(key, this::resolveKey);
+                    Integer knownIndex = columnIndexesByKey.get(key);
+                    int columnIndex =
+                            knownIndex != null ? knownIndex : columnIndexesByKey.computeIfAbsent(key, this::resolveKey);
                     parser.nextToken();
                     if (columnIndex == SKIPPED_INDEX) {
                         parser.skipChildren();
@@ -170,8 +176,11 @@ final class JsonLinesFile implements InputFile {
                     if (builders.get(columnIndex).size() > rowIndex) {
                         throw new UsageException("the object has several keys for the column");
                     }
-                    builders.get(columnIndex)
-                            .appendValue(readValue(parser, column.type(), pointChecks.get(columnIndex)));
+                    if (!isVerbatim(parser.currentToken(), column.type())
+                            || !tryAppendAscii(parser, builders.get(columnIndex))) {
+                        builders.get(columnIndex)
+                                .appendValue(readValue(parser, column.type(), pointChecks.get(columnIndex)));
+                    }
                     column = null;
                 }
                 if (parser.nextToken() != null) {
@@ -198,6 +207,34 @@ final class JsonLinesFile implements InputFile {
                 absentRows[columnIndex].set(rowIndex);
             }
         }
+        return true;
+    }
+
+    /** Returns whether {@link #readValue} would return the text of {@code token} unchanged. */
+    private static boolean isVerbatim(JsonToken token, SqlType type) {
+        return switch (TypeFamily.classifyKind(type.kind())) {
+            case INTEGER -> token == JsonToken.VALUE_NUMBER_INT;
+            case FRACTIONAL -> token.isNumeric();
+            case TEXT -> token == JsonToken.VALUE_STRING;
+            default -> false;
+        };
+    }
+
+    /** Appends the current token's text without creating a string, unless it has a NUL or non-ASCII character. */
+    private static boolean tryAppendAscii(JsonParser parser, VectorBuilder builder) throws IOException {
+        char[] characters = parser.getTextCharacters();
+        int offset = parser.getTextOffset();
+        int length = parser.getTextLength();
+        byte[] target = builder.reserveBytes(length, 1);
+        int targetOffset = builder.getByteCount();
+        for (int index = 0; index < length; index++) {
+            char character = characters[offset + index];
+            if (character == 0 || character > Ascii.MAX) {
+                return false;
+            }
+            target[targetOffset + index] = (byte) character;
+        }
+        builder.appendReservedBytes(length);
         return true;
     }
 

@@ -77,9 +77,11 @@ final class RowConverter implements RowErrors {
                 file.formatRow(rowIndex),
                 error.columnName(),
                 error.error())));
-        int[] validIndexes = IntStream.range(0, rowCount)
-                .filter(rowIndex -> errors.isEmpty() || !errors.containsKey(rowIndex))
-                .toArray();
+        int[] validIndexes = errors.isEmpty()
+                ? IntStream.range(0, rowCount).toArray()
+                : IntStream.range(0, rowCount)
+                        .filter(rowIndex -> !errors.containsKey(rowIndex))
+                        .toArray();
         RowBatch rows = new RowBatch(vectors, rowCount);
         if (validIndexes.length > 0) {
             consumer.acceptRows(

@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
  */
 record TargetTable(
         String name, List<ResultColumn> columns, Set<String> requiredColumnNames, List<String> skippedFieldNames) {
+    private static final int MAX_BATCH_VALUE_COUNT = 1 << 18;
     private static final Pattern QUALIFIED_NAME =
             Pattern.compile("#(\\.#)?".replace("#", "([\\p{L}_][\\p{L}\\d_$]*|(\"[^\"]+\")+)"));
 
@@ -94,6 +95,11 @@ record TargetTable(
                 .orElseThrow(() -> new UsageException(
                         "the file has a column \"%1$s\", but %2$s; to ignore it, add --skip-column \"%1$s\""
                                 .formatted(fieldName, describeColumns())));
+    }
+
+    /** A file can omit most columns, so its bytes do not bound the size of a batch. */
+    int limitBatchRowCount(int rowCount) {
+        return Math.clamp(MAX_BATCH_VALUE_COUNT / Math.max(1, columns.size()), 1, rowCount);
     }
 
     boolean isSkipped(String fieldName) {

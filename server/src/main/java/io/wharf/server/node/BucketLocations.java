@@ -120,6 +120,11 @@ final class BucketLocations implements BucketStore, AutoCloseable {
     }
 
     @Override
+    public int getReaderCount() {
+        return TransferResources.READER_COUNT;
+    }
+
+    @Override
     public void readRanges(LoadTask task, ZoneId timeZone, Function<BucketFile, RowConsumer> consumers) {
         Cancellation.acquireCancellably(resources.getReaderPermits(), 1);
         try (BucketReader reader = new BucketReader(task, timeZone, resources)) {
