@@ -152,11 +152,11 @@ class ColumnCacheTest {
     void buildsNoOptionalRangeIndexInAFullCache() throws IOException {
         long diskBytes = 1_000_000;
         try (LocalExecutor local = openExecutor(diskBytes, Duration.ofMinutes(1))) {
-            assertSameRows(local, "SELECT count(*) FROM facts WHERE quantity = 3");
-            assertSameRows(local, "SELECT sum(customer) FROM facts");
+            assertSameRows(local, "SELECT count(*) FROM facts WHERE customer = 0");
+            assertSameRows(local, "SELECT sum(price) FROM facts");
             long sizeBytes = measureColumnFiles();
             assertThat(sizeBytes).isGreaterThan(diskBytes / 3);
-            assertSameRows(local, "SELECT count(*) FROM facts WHERE quantity = 3 AND customer BETWEEN 50 AND 51");
+            assertSameRows(local, "SELECT count(*) FROM facts WHERE customer = 0 AND price BETWEEN 50 AND 51");
             assertThat(measureColumnFiles()).isEqualTo(sizeBytes);
             assertThat(fallbackCount).hasValue(0);
         }
