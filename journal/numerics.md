@@ -67,3 +67,6 @@ A plain `numeric` could not hold every `bigint`. A fourth field would change the
 the limit. Instead `value` saturates, and `excess` holds an order-preserving code of the whole number. Files, keys, comparisons and sorting are unchanged.
 Casts into the struct call Java for such rows. `sum` concatenates their codes and adds them in Java, and sums large integer parts separately, so a total no
 longer overflows. The least `numeric(38, 20)` is now encoded too, because no text sorts before the empty one.
+
+On 4 million small values in the general executor, this raised the CPU time of a grouped `sum` by 20 to 28%, and that of a comparison with a `bigint` by 37%.
+A running `sum` of 300,000 rows went from 0.25 to 0.48 s. File statistics could show when the additional parts are needless.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -139,6 +140,15 @@ class DumpTest {
                 .containsExactlyElementsOf(source.runClient("pg_dump", "--restrict-key=key")
                         .lines()
                         .toList());
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "all_visits_pkey.* does not exist")
+    void keyOfAPartitionCanBeDroppedAsACleaningRestoreDoes() {
+        wharfSource.createDatabase().runClient("psql", "-Xc", """
+    CREATE TABLE visits (id int PRIMARY KEY) PARTITION BY LIST (id);
+    CREATE TABLE all_visits PARTITION OF visits DEFAULT;
+    ALTER TABLE ONLY all_visits DROP CONSTRAINT all_visits_pkey""");
     }
 
     @Test
