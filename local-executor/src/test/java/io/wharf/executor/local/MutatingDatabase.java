@@ -111,12 +111,21 @@ public final class MutatingDatabase implements AutoCloseable {
         commitChanges(Workspace.begin(state)
                 .applySchemaChanges(List.of(new SchemaChange.CreateRelation(labels)))
                 .toChanges());
+        replaceLabels("label ");
+    }
+
+    /** Writes all rows of the table of {@link #createLabels}. Only their titles depend on {@code titlePrefix}. */
+    public void replaceLabels(String titlePrefix) {
+        TableDefinition labels = state.getTable(3).getDefinition();
+        long[] ids = LongStream.range(0, 100).toArray();
+        long[] addresses = findAddresses(labels, ids);
         try (TableWriter writer =
                 Workspace.begin(state).openWriter(labels.id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.deleteRows(addresses, addresses.length);
             writer.appendRows(RowBatch.of(
                     labels.getColumnTypes(),
-                    LongStream.range(0, 100)
-                            .mapToObj(id -> List.<Object>of(id, id % 3, id, "label " + id % 7))
+                    Arrays.stream(ids)
+                            .mapToObj(id -> List.<Object>of(id, id % 3, id, titlePrefix + id % 7))
                             .toList()));
             commitChanges(writer.finish().toChanges());
         }
@@ -214,10 +223,14 @@ public final class MutatingDatabase implements AutoCloseable {
         return random.longs(count, 0, nextId).distinct().toArray();
     }
 
+    private long[] findAddresses(TableDefinition table, long[] ids) {
+        return state.getTable(table.id())
+                .findKeys(new RowBatch(List.of(new LongVector(SqlType.BIGINT, ids.length, null, ids)), ids.length));
+    }
+
     /** Deletes the rows with {@code ids} and, if {@code inserts}, inserts new ones. */
     private Workspace writeRows(TableDefinition table, long[] ids, boolean inserts) {
-        long[] addresses = state.getTable(table.id())
-                .findKeys(new RowBatch(List.of(new LongVector(SqlType.BIGINT, ids.length, null, ids)), ids.length));
+        long[] addresses = findAddresses(table, ids);
         try (TableWriter writer =
                 Workspace.begin(state).openWriter(table.id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.deleteRows(addresses, addresses.length);

@@ -31,12 +31,12 @@ final class ChangeLog {
 
     private record Change(EncodedRows rows, int sign) {}
 
-    /** All changed rows whose value of the window column is at least {@code minValue}, for the columns that need only {@code joins}. */
-    private record Difference(List<Change> changes, long minValue, Set<RollupJoin> joins) {
+    /** All changed rows whose value of the window column is at least {@code minValue}, and all rows in which one of {@code joinedColumns} has changed. */
+    private record Difference(List<Change> changes, long minValue, Set<RollupColumn> joinedColumns) {
         static final Difference EMPTY = new Difference(List.of(), Long.MIN_VALUE, Set.of());
 
-        void requireJoins(Rollup rollup) {
-            if (!rollup.needsOnlyJoins(joins)) {
+        void requireJoinedColumns(Rollup rollup) {
+            if (!rollup.needsOnlyJoinedColumns(joinedColumns)) {
                 throw new FallbackException("a difference lacks the changes of a joined table");
             }
         }
@@ -88,17 +88,18 @@ final class ChangeLog {
         }
 
         /** Appends {@code sign} times the changes of {@code rollup} in {@code range} from {@code origin}, which may be the later state, to this one. */
-        @SuppressWarnings("ReferenceEquality") // Successive differences share one set of joins, which is checked once.
+        @SuppressWarnings(
+                "ReferenceEquality") // Successive differences share one set of columns, which is checked once.
         void collectChanges(Rollup rollup, Node origin, ValueRange range, int sign, List<EncodedRows.Slice> output) {
-            remainder.requireJoins(rollup);
-            Set<RollupJoin> checkedJoins = remainder.joins;
+            remainder.requireJoinedColumns(rollup);
+            Set<RollupColumn> checkedColumns = remainder.joinedColumns;
             boolean isForward = origin.sequence <= node.sequence;
             long endSequence = Math.max(origin.sequence, node.sequence);
             for (Node current = isForward ? origin : node; current.sequence < endSequence; ) {
                 Node next = Objects.requireNonNull(current.next);
-                if (current.difference.joins != checkedJoins) {
-                    current.difference.requireJoins(rollup);
-                    checkedJoins = current.difference.joins;
+                if (current.difference.joinedColumns != checkedColumns) {
+                    current.difference.requireJoinedColumns(rollup);
+                    checkedColumns = current.difference.joinedColumns;
                 }
                 current.difference.collectSlices(range, isForward ? sign : -sign, output);
                 current = next;
@@ -109,9 +110,9 @@ final class ChangeLog {
 
     /** A recent node, and a snapshot in which the table has its state. */
     record Version(DatabaseSnapshot snapshot, TableSnapshot table, Node node, long creationNanos) {
-        /** Returns the position of the snapshots that agree with this one on the table and on those of {@code joins}. */
-        Position getPosition(Set<RollupJoin> joins) {
-            return new Position(node, new Difference(List.of(), Long.MIN_VALUE, joins));
+        /** Returns the position of the snapshots that agree with this one on the table and on those of {@code joinedColumns}. */
+        Position getPosition(Set<RollupColumn> joinedColumns) {
+            return new Position(node, new Difference(List.of(), Long.MIN_VALUE, joinedColumns));
         }
     }
 
@@ -161,9 +162,9 @@ final class ChangeLog {
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
         while (true) {
             Version closest = findClosest(snapshot);
-            Set<RollupJoin> joins = encoders.get().getJoins();
-            if (hasSameTables(closest, snapshot, joins)) {
-                return closest.getPosition(joins);
+            RowEncoder encoder = encoders.get();
+            if (hasSameTables(closest, snapshot, encoder.getJoins())) {
+                return closest.getPosition(encoder.getColumnsWithJoins());
             }
             if (!canAppend(closest, snapshot) || estimateDistance(closest, snapshot) <= MAX_UNSHARED_ROW_COUNT) {
                 return derivePosition(closest, execution);
@@ -192,9 +193,10 @@ final class ChangeLog {
         }
         RowEncoder encoder = encoders.get();
         Queue<Change> changes = new ConcurrentLinkedQueue<>();
-        Set<RollupJoin> joins = DifferenceReader.readDifference(
+        Set<RollupColumn> joinedColumns = DifferenceReader.readDifference(
                 encoder, origin.snapshot, rows, execution, (changed, sign) -> changes.add(new Change(changed, sign)));
-        return tryAppend(origin, snapshot, new Difference(List.copyOf(changes), encoder.getMinValue(), joins), encoder);
+        return tryAppend(
+                origin, snapshot, new Difference(List.copyOf(changes), encoder.getMinValue(), joinedColumns), encoder);
     }
 
     private boolean canAppend(Version origin, DatabaseSnapshot snapshot) {
@@ -222,7 +224,7 @@ final class ChangeLog {
                 source.getTable(snapshot),
                 new Node(origin.node.sequence + 1, rowCount, sizeBytes),
                 System.nanoTime());
-        encoder.recordIncompleteJoins(difference.joins);
+        encoder.recordIncompleteJoins(difference.joinedColumns);
         origin.node.difference = difference;
         origin.node.next = head.node;
         List<Version> extended =
@@ -230,7 +232,7 @@ final class ChangeLog {
         extended.add(head);
         versions = extended;
 
-        return head.getPosition(encoder.getJoins());
+        return head.getPosition(encoder.getColumnsWithJoins());
     }
 
     /** Replaces the snapshot of the head by {@code snapshot}, if the tables are the same in both. */

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Sets;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.scan.KeyFilter;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 
 /** Reads the rows by which two snapshots differ for the columns of an encoder: the changed rows, and those that join a changed row. */
 final class DifferenceReader {
@@ -21,11 +21,11 @@ final class DifferenceReader {
 
     /**
      * Passes the rows that turn {@code origin} into the snapshot of {@code execution} to {@code consumer}, with their sign, on several
-     * threads if they are many. Returns the joins for which those rows are complete.
+     * threads if they are many. Returns the columns with joins for which those rows are complete.
      *
      * @param changedRows the difference of the encoder's table
      */
-    static Set<RollupJoin> readDifference(
+    static Set<RollupColumn> readDifference(
             RowEncoder encoder,
             DatabaseSnapshot origin,
             TableDifference changedRows,
@@ -47,9 +47,12 @@ final class DifferenceReader {
             joinSnapshots.put(change.join, target);
             consumer.accept(change.scan.readRows(joinSnapshots), 1);
         }
-        return joinSnapshots.size() == encoder.getJoins().size()
-                ? encoder.getJoins()
-                : joinSnapshots.keySet().stream().map(JoinedColumns::getJoin).collect(Collectors.toSet());
+        if (joinSnapshots.size() == encoder.getJoins().size()) {
+            return encoder.getColumnsWithJoins();
+        }
+        List<RollupJoin> joins =
+                joinSnapshots.keySet().stream().map(JoinedColumns::getJoin).toList();
+        return Set.copyOf(Sets.filter(encoder.getColumnsWithJoins(), column -> joins.containsAll(column.getJoins())));
     }
 
     /** Returns false if the change of the joined table affects too many rows, or rows that are not cached. */

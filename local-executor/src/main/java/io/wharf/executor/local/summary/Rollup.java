@@ -34,9 +34,8 @@ final class Rollup {
 
     private final List<RollupKey> keys;
     private final List<RollupMeasure> measures;
-    private final Set<RollupJoin> joins;
+    private final Set<RollupColumn> columnsWithJoins;
     private final boolean hasPartialKey;
-    private final RollupColumn[] columns;
 
     /** The first bit of each key in the packed codes, and the end of the last key. */
     private final int[] bitOffsets;
@@ -49,9 +48,9 @@ final class Rollup {
     Rollup(List<RollupKey> keys, List<RollupMeasure> measures) {
         this.keys = keys;
         this.measures = measures;
-        this.columns = Iterables.toArray(Iterables.concat(keys, measures), RollupColumn.class);
+
         this.hasPartialKey = Iterables.any(keys, RollupKey::isPartial);
-        this.joins = RollupColumn.collectJoins(Iterables.concat(keys, measures));
+        this.columnsWithJoins = RollupColumn.selectJoined(Iterables.concat(keys, measures));
         this.bitOffsets = assignBits(keys);
         this.groups = new Groups(dictionary.getKeys(), bitOffsets);
     }
@@ -81,15 +80,13 @@ final class Rollup {
         failed = true;
     }
 
-    /** Returns whether the columns that have not failed need only {@code available}. */
-    boolean needsOnlyJoins(Set<RollupJoin> available) {
-        return available.containsAll(joins)
-                || Arrays.stream(columns)
-                        .allMatch(column -> column.hasFailed() || available.containsAll(column.getJoins()));
+    /** Returns whether {@code available} has all of {@link #getColumnsWithJoins} that have not failed. */
+    boolean needsOnlyJoinedColumns(Set<RollupColumn> available) {
+        return Iterables.all(columnsWithJoins, column -> column.hasFailed() || available.contains(column));
     }
 
-    Set<RollupJoin> getJoins() {
-        return joins;
+    Set<RollupColumn> getColumnsWithJoins() {
+        return columnsWithJoins;
     }
 
     /** Returns an upper bound of the number of groups that {@code keys} have had so far. */

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.wharf.sql.plan.Expression;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +35,11 @@ abstract sealed class RollupColumn permits RollupKey, RollupMeasure {
         Set<RollupJoin> joins = new HashSet<>();
         columns.forEach(column -> joins.addAll(column.getJoins()));
         return Set.copyOf(joins);
+    }
+
+    static Set<RollupColumn> selectJoined(Iterable<RollupColumn> columns) {
+        return ImmutableSet.copyOf(
+                Iterables.filter(columns, column -> !column.getJoins().isEmpty()));
     }
 
     final Expression getExpression() {

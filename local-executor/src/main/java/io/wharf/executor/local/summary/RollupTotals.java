@@ -305,7 +305,7 @@ final class RollupTotals {
             WindowTotal total, ValueRange window, ChangeLog.Version version, @Nullable Execution execution) {
         Rollup rollup = total.getRollup();
         WindowTotal.State state = total.getState();
-        ChangeLog.Position position = version.getPosition(rollup.getJoins());
+        ChangeLog.Position position = version.getPosition(rollup.getColumnsWithJoins());
         List<EncodedRows.Slice> movedRows;
         try {
             movedRows = findMovedRows(rollup, state, window, position, execution);
@@ -360,9 +360,9 @@ final class RollupTotals {
             return fork;
         }
         TableDifference difference = TableDifference.findDifference(head.table(), source.getTable(snapshot));
-        Set<RollupJoin> joins = DifferenceReader.readDifference(
+        Set<RollupColumn> joinedColumns = DifferenceReader.readDifference(
                 encoder, head.snapshot(), difference, execution, (rows, sign) -> addToStates(rows, sign, states));
-        states.keySet().removeIf(total -> !joins.containsAll(total.getRollup().getJoins()));
+        states.keySet().removeIf(total -> !total.getRollup().needsOnlyJoinedColumns(joinedColumns));
         states.forEach((total, state) -> fork.addTotal(total.forkTotal(new WindowTotal.State(
                 state.window(),
                 fork.log.getHead().node(),

@@ -3,6 +3,7 @@ package io.wharf.executor.local.summary;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.VectorKind;
@@ -53,6 +54,7 @@ final class RowEncoder {
     private final List<RollupMeasure> measures;
     private final Set<Symbol> symbols = new HashSet<>();
     private final Set<RollupJoin> joins;
+    private final Set<RollupColumn> columnsWithJoins;
     private final List<JoinedColumns> joinedColumns;
     private final long minValue;
     private final TableAccess changeAccess;
@@ -78,6 +80,7 @@ final class RowEncoder {
         this.measures = measures;
         Iterables.concat(keys, measures)
                 .forEach(column -> symbols.addAll(Expressions.getReferencedSymbols(column.getExpression())));
+        this.columnsWithJoins = RollupColumn.selectJoined(Iterables.concat(keys, measures));
         this.joins = RollupColumn.collectJoins(Iterables.concat(keys, measures));
         this.joinedColumns = joins.stream().map(this::openJoin).toList();
         this.minValue = minValue;
@@ -105,6 +108,10 @@ final class RowEncoder {
         return minValue;
     }
 
+    Set<RollupColumn> getColumnsWithJoins() {
+        return columnsWithJoins;
+    }
+
     Set<RollupJoin> getJoins() {
         return joins;
     }
@@ -124,13 +131,9 @@ final class RowEncoder {
         return joinSnapshots;
     }
 
-    /** Records the failure of the columns that need other joins than {@code completeJoins}. */
-    void recordIncompleteJoins(Set<RollupJoin> completeJoins) {
-        for (RollupColumn column : Iterables.concat(keys, measures)) {
-            if (completeJoins.size() < joins.size() && !completeJoins.containsAll(column.getJoins())) {
-                column.recordFailure();
-            }
-        }
+    /** Records the failure of the columns with joins that are not among {@code completeColumns}. */
+    void recordIncompleteJoins(Set<RollupColumn> completeColumns) {
+        Sets.difference(columnsWithJoins, completeColumns).forEach(RollupColumn::recordFailure);
     }
 
     /** Returns an encoder that also has the given columns and the rows from {@code start}. That is this one, if it has them. */

@@ -131,6 +131,7 @@ class RollupCacheTest {
     @Test
     void joinsOneColumnToSeveralTables() {
         database.createLabels();
+        fixture.sweepSummaries();
         List<String> statements = List.of(
                 "SELECT c.name, count(*) FROM facts JOIN customers c ON c.id = customer WHERE {time} GROUP BY 1",
                 "SELECT l.rank, count(*) FROM facts JOIN labels l ON l.id = customer WHERE {time} GROUP BY 1",
@@ -139,6 +140,20 @@ class RollupCacheTest {
         database.insertFacts(200);
         database.changeCustomer(1, true);
         checkRollupAnswers(statements);
+    }
+
+    @Test
+    void oldSnapshotsSeeJoinedColumnsThatChangedBeforeTheirFirstUse() {
+        database.createLabels();
+        fixture.sweepSummaries();
+        String template = "SELECT l.%s, count(*) FROM facts JOIN labels l ON l.id = customer WHERE {time} GROUP BY 1";
+        fixture.repeatQuery(formatQuery(template.formatted("rank")));
+        DatabaseSnapshot before = database.getSnapshot();
+        database.replaceLabels("renamed ");
+        assertThat(checkRollupAnswers(List.of(template.formatted("rank")))).isZero();
+        fixture.repeatQuery(formatQuery(template.formatted("title")));
+        checkRollupAnswers(List.of(template.formatted("title")));
+        fixture.checkQuery(formatQuery(template.formatted("title")), before);
     }
 
     @Test
