@@ -93,6 +93,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Catalog types and dependencies](system-catalog.md)
 - [Where owners and grants live](access-lists.md)
 - [Subscriptions](subscriptions.md)
+- [COPY from and to buckets](bucket-copy.md)
 - [Iceberg readers](iceberg-readers.md)
 - [Foreign keys](foreign-keys.md)
 - [Query history](query-history.md)

@@ -177,9 +177,12 @@ CREATE TABLE children (doubled int GENERATED ALWAYS AS (id * 2) STORED, id int R
 
     @Test
     void loadCommandReadsJsonLines() throws Exception {
-        executeSql(connection, "CREATE TABLE command_rows (id int, note varchar(5) DEFAULT 'none', tags text[])");
+        executeSql(
+                connection,
+                "CREATE DOMAIN row_id AS int DEFAULT 3; CREATE TABLE command_rows (id row_id, note varchar(5) DEFAULT 'none', tags text[])");
         Path file = Files.writeString(
-                directory.resolve("rows.jsonl"), "{\"id\":1}\n{\"id\":2,\"note\":null,\"tags\":[\"a\"]}\n{\"id\":3}\n");
+                directory.resolve("rows.jsonl"),
+                "{\"id\":1}\n{\"id\":2,\"note\":null,\"tags\":[\"a\"]}\n{\"tags\":null}\n");
         List<String> arguments =
                 List.of("load", "--dir", cluster.getDirectory().toString(), "--table", "command_rows", file.toString());
         assertThat(Programs.runWharf(arguments).getCheckedOutput()).contains("Loaded 3 rows");

@@ -51,10 +51,11 @@ record TargetTable(
         }
     }
 
-    /** Returns the columns that have a default or are identity columns. */
+    /** Returns the columns that may have a default: their own, that of an identity, or that of a domain. */
     Set<String> readDefaultColumnNames(Connection connection) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(
-                "SELECT attname FROM pg_attribute WHERE attrelid = ?::text::regclass AND (atthasdef OR attidentity <> '')")) {
+                "SELECT attname FROM pg_attribute WHERE attrelid = ?::text::regclass AND (atthasdef OR attidentity <> ''"
+                        + " OR atttypid IN (SELECT oid FROM pg_type WHERE typtype = 'd'))")) {
             statement.setString(1, name);
             ResultSet rows = statement.executeQuery();
             Set<String> names = new HashSet<>();
