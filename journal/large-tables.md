@@ -18,21 +18,23 @@ In `bench mixed --profile large` on 10 million rows at 0.05x, with two caches of
 ## Measurements
 
 All ran on 4 cores of a machine with a load average of 50 to 150, once each, so bytes are reliable, CPU times are rough, and latencies show only stalls.
-The table had 10 million rows: 204 MB before and 212 MB after, and 207 MB of indexes. Each cache had 16 MB. The changes were measured together, without the last
-one, and with a minimum page of 1,024 rows. A figure is the mean of the second of two series of random requests. CPU time includes the JIT compiler.
+The table had 10 million rows: 204 MB, and 207 MB of indexes. Each cache had 16 MB. The changes were measured together. A figure is the mean of the second of two series of random requests. CPU time includes the JIT compiler.
 
 | Request | MB fetched before | After | Node CPU ms before | After | Storage CPU ms before | After |
 |---|---|---|---|---|---|---|
-| All 15 columns by key | 0.29 | 0.24 | 12 | 12 | 9.5 | 6.3 |
-| The same by tracking code | 0.25 | 0.22 | 10 | 12 | 7.9 | 6.4 |
-| A customer's last 20 rows | 3.0 | 2.1 | 36 | 27 | 19 | 13 |
-| A day of a rare customer | 0.22 | 0.12 | 14 | 11 | 5.2 | 4.5 |
-| A day of the busiest customer | 2.1 | 0.50 | 126 | 69 | 33 | 15 |
-| An hour of a carrier, without an index | 1.8 | 0.13 | 150 | 39 | 48 | 7 |
-| A recursive query with a tracking code | 60 | 0.03 | 1,260 | 86 | 300 | 22 |
+| All 15 columns by key | 0.29 | 0.24 | 12 | 10 | 9.5 | 3.8 |
+| The same by tracking code | 0.25 | 0.21 | 10 | 7 | 7.9 | 2.0 |
+| A customer's last 20 rows | 3.0 | 2.0 | 36 | 25 | 19 | 12 |
+| A day of a rare customer | 0.22 | 0.11 | 14 | 6 | 5.2 | 2.1 |
+| A day of the busiest customer | 2.1 | 0.45 | 126 | 50 | 33 | 11 |
+| An hour of a carrier, without an index | 1.8 | 0.20 | 150 | 34 | 48 | 9 |
+| A recursive query with a tracking code | 60 | 0.03 | 1,260 | 60 | 300 | 16 |
 
-The job above then had no miss, and its dashboard p99 fell from 2,179 to 285 ms; two shapes still had 9 s. Those stalls led to the range index: a run at 0.1x with
-88 MB of caches had 159 fallbacks to the general executor without that change, and a run with uuid keys and 96 MB had one with it.
+An intermediate build on a busier machine had the same bytes within 0.13 MB, and no gain in the node's CPU time for the first two requests.
+
+With that build, the job above had no miss, and its dashboard p99 fell from 2,179 to 285 ms; two shapes still had 9 s. Those stalls led to the range index: a run at 0.1x with
+88 MB of caches had 159 fallbacks to the general executor without that change, and two runs with uuid keys and 96 MB had one and none with it.
+In the last, no request missed, and the p99 was 159 ms for dashboards and 827 ms for ingest, with 8 s in its first 10 s.
 
 **The job at 1x on 200 million rows was not measured.** A smaller table misrepresents it, since the upserts' hot keys always span the newest million rows, whose columns
 exceed the smaller caches. Computed from the first line, its 1,000 upserts of old keys a second fetch 240 MB/s on the ingest node.
@@ -52,7 +54,8 @@ that prunes every recent window.
 
 ## What failed
 
-- Pages of 1,024 rows made a DuckDB scan of a compressed text column 25 to 55% slower. Scans of numbers changed by -12 to +29%, which is within the noise. The minimum is now 2,048 rows.
+- Pages of 1,024 rows made a DuckDB scan of a compressed text column 25 to 55% slower, and pages of 2,048 rows about 13%. They saved no bytes in a lookup, so strings keep 4,096 rows.
+  Scans of numbers changed by less than the noise, which was about 30%.
 - The first guess for the remaining stalls was eviction during a query. The log showed the failed range indexes instead.
 
 ## Limits

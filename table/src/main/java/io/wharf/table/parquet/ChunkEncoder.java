@@ -34,7 +34,7 @@ final class ChunkEncoder {
     /** DuckDB's vector size. Shorter pages would slow its scans, so only {@link #MAX_MEAN_PAGE_BYTES} divides them further. */
     private static final int MIN_TARGET_ROW_COUNT = 2048;
 
-    private static final int MAX_MEAN_PAGE_BYTES = 64 << 10;
+    private static final int MAX_MEAN_PAGE_BYTES = 160 << 10;
 
     private static final int MAX_DICTIONARY_BYTES = 2 << 20;
     private static final int PAGE_HEADROOM_BYTES = 1024;
@@ -147,9 +147,10 @@ final class ChunkEncoder {
                                 ((LongVector) values).getValues(), Math.min(rowCount, values.size()))
                         / Byte.SIZE
                 : values.getSizeBytes() / column.size();
+        // Each compressed page of strings has a fixed cost in a scan.
+        int minTargetRowCount = type == Type.BYTE_ARRAY ? rowCount : MIN_TARGET_ROW_COUNT;
         while (rowCount > 1
-                && rowCount * bytesPerRow
-                        > (rowCount > MIN_TARGET_ROW_COUNT ? TARGET_PAGE_BYTES : MAX_MEAN_PAGE_BYTES)) {
+                && rowCount * bytesPerRow > (rowCount > minTargetRowCount ? TARGET_PAGE_BYTES : MAX_MEAN_PAGE_BYTES)) {
             rowCount /= 2;
         }
         return rowCount;
