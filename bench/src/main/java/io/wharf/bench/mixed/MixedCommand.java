@@ -107,7 +107,7 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Override
     protected void validateOptions() {
-        if (profile == Profile.LARGE) {
+        if (profile == Profile.LARGE || profile == Profile.WIDE) {
             loadOptions.enableSearches();
         }
         requireOption(
