@@ -30,6 +30,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Stored indexes](stored-indexes.md)
 - [Tables that exceed the caches](large-tables.md)
 - [Updated rows, flushes and the bytes of a row](updated-rows.md)
+- [Updates of wide rows](partial-rows.md)
 - [Flush and compaction](compaction.md)
 - [Garbage collection](garbage-collection.md)
 - [History: past versions, restore and clone](history.md)

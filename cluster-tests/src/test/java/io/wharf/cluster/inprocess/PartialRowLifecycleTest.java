@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.MaintenanceService;
 import io.wharf.maintenance.backup.BackupRestorer;
@@ -164,6 +165,25 @@ class PartialRowLifecycleTest extends InProcessCluster {
                 .hasSizeLessThan(rowCount / 2);
         counters.commitWorkspace(workspace);
         assertThat(counters.readCounters()).containsEntry(100L, -100L).containsEntry(139L, -139L);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the objects after VACUUM FULL")
+    void erasesTheBaseOfABulkUpdateThatSpansVacuum() {
+        counters.putRange(10, 20_000, 5);
+        try (PinnedSnapshot pin = counters.acquireSnapshot();
+                InProcessEngine engine = new InProcessEngine(node)) {
+            Workspace workspace = CounterTable.stagePartialUpdate(
+                    Workspace.begin(pin.getState()), LongStream.range(2, 20_010).toArray(), null);
+            counters.putCounter(1, 1);
+            engine.executeString(DATABASE, "VACUUM FULL counters");
+            counters.commitWorkspace(workspace);
+        }
+        try (PinnedSnapshot pin = counters.acquireSnapshot()) {
+            assertThat(pin.getState().listObjects())
+                    .as("the objects after VACUUM FULL")
+                    .noneMatch(object -> object.getKey().equals(baseKey));
+        }
     }
 
     @Test

@@ -1,0 +1,68 @@
+# Updates of wide rows
+
+## Problem
+
+An update deleted one row version and wrote a complete new one. With 200 columns, a cold row cost 200 pages, 2 to 4 MB, to change 16 bytes.
+One connection updated 180 rows/s cold and 3,500 warm, and the mixed load saturated at 10,000 rows/s. The target is 50,000, of which 80% are updates.
+
+The roofline of such an update is a key search, the pages of the columns that it reads, and about 50 bytes of log: a few microseconds if those are cached.
+The 10,000 inserts a second carry 650 bytes each, and so should dominate.
+
+## Options
+
+Only the chosen design was built. The others were compared by arithmetic, for 40,000 updates/s of which a tenth hit cold rows, and by the code that they touch.
+
+| Design | Cost of the cold updates | Reads | What changes |
+|---|---|---|---|
+| Complete versions | 8 GB/s, in the statement | Unchanged | |
+| A row format for recent rows, completed by the flush | The same bytes, in the flush, up to the whole table every 5 s | Unchanged | The tail |
+| Column deltas beside each file, as in Kudu and StarRocks | None | The best: a merge in position order | A row changes without a new id. Conflict checks, catch-up, differences, summaries, index runs and each cached structure assume otherwise |
+| **New versions that store some columns and name a base row** | The indexed columns | A gather from the bases | Two read interfaces: the file cache and the tail chunk |
+
+## Decisions
+
+- **A base is a file and a position, not a row id.** An id would need a snapshot at each read, and compaction would have to keep deleted rows. A segment that
+  carries the descriptors of its bases works unchanged in clones, past versions, distributed scans and announcements. The price is that a replaced file stays in storage.
+- **A commit names the replaced row by its id**, so it does not conflict with a flush.
+- **A base in the tail is copied when the commit is applied.** A reference would keep each flushed chunk in the heap for as long as one of its rows stays hot.
+- **Each row has its own set of columns.** One set for the table grows to all columns that any statement assigns. This also makes `coalesce(new, old)` free.
+- **The tail holds boxed rows.** A chain of columnar batches would retain a whole batch for one hot value.
+- **A flush merges chains**, so a file's bases are complete, and the writer reads no earlier partial version.
+- **Indexed columns are always stored.** Otherwise the flush and each reading node would fetch them, instead of the writer alone.
+- **Materialization waits for 500,000 rows**, since it reads every page that has a base row, however few it has.
+- **A purge counts base rows as live.** Otherwise each purge at 30% adds a copy that releases nothing, up to 3.3 times the table.
+- **`VACUUM FULL` finalizes partial rows.** A hot row is replaced before any rewrite reaches it, and would pass its base on forever.
+
+## Measurements
+
+600,000 rows of 200 columns, two caches of 16 MB, all nodes on 4 cores of an overloaded machine. Three alternating runs against e493ee98; CPU is without the JIT compiler.
+
+| | Before | After |
+|---|---|---|
+| One connection upserts 2 columns of 100 random keys: rows/s in the first 10 s | 40; 36; 38 | 4,379; 4,699; 5,306 |
+| The same in the third 10 s | 238; 241; 247 | 6,282; 7,039; 6,647 |
+| CPU of the ingest node then, µs a row | 5,000; 5,112; 5,128 | 97; 93; 101 |
+| The third MERGE of 2 columns in 5% of the rows, s | 2.45; 2.97; 1.96 | 0.34; 0.30; 0.19 |
+| A repeated scan of 3 columns on the general executor afterwards, ms | 120; 123; 100 | 170; 190; 133 |
+
+The threshold is 32 inherited columns. At 36 columns, with 500,000 cached rows and one run each, warm upserts cost the same (83 µs a row before, 79 after), cold ones a third
+(472 and 153), and the MERGE half (13.2 and 6.4). The scan took 93 ms instead of 57.
+
+The profile of the upserts is flat, and most of it is the fixed cost of a commit. `bench mixed --profile wide` ran only at 0.15x and 0.2x on those cores, with no wrong answer.
+**The target of 50,000 rows/s under 100 ms has not been measured.**
+
+## Wrong guesses
+
+- The local executor first loaded every inherited column of each new partial file, from Parquet. Reads of bases took a quarter of the dashboards node's samples. They now go through the column
+  cache, and a column that no filter needs is gathered for the selected rows.
+- The general executor first resolved each partial file separately, for each query. On 1 million rows, a repeated scan took 840 to 930 ms instead of 110. One pass now serves
+  all partial files, and the worker keeps the result. The two changes were not measured apart.
+- Key searches skipped the new id space while its counter was 0, but a past version has no counters. The model test found the missing rows.
+- Merged versions kept the values of dropped columns, which a checkpoint lacks. Nodes would have sealed one chunk at different commits.
+- A backlog of hot upserts did not drain. Writes left the combiner's queue after a second without a commit, and then conflicted with each other. They now stay while the leader makes progress.
+
+## Limits
+
+- A filter on an inherited column resolves it for all partial rows, and their files have no bounds for it. An index on the column avoids both.
+- With uniform keys, one materialization reads the whole table. If updates outrun it, partial files accumulate. Materializing several in one pass would divide that cost.
+- A partial chunk is never spilled to disk.
