@@ -1,5 +1,10 @@
 package io.wharf.executor.general;
 
+import java.util.HashSet;
+import io.wharf.data.LargeNumerics;
+import java.util.Set;
+import java.math.BigDecimal;
+import java.util.Objects;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.duckdb.DuckDbTypes;
@@ -25,7 +30,7 @@ final class ScanPrinter {
     private record FileGroup(
             Map<Integer, SqlType> storedTypesByColumnId,
             Map<Integer, SqlType> shortDecimalTypesByColumnId,
-            boolean hasDeletions,
+            Set<Integer> recodedColumnIds, boolean hasDeletions,
             int layoutVersion) {}
 
     private static final int MAX_PLANNED_FILE_COUNT = 1000;
@@ -74,6 +79,7 @@ final class ScanPrinter {
     private FileGroup getFileGroup(Segment segment) {
         DataFile file = (DataFile) segment.data();
         Map<Integer, SqlType> storedTypes = new HashMap<>();
+Set<Integer> recodedColumnIds = new HashSet<>();
         Map<Integer, SqlType> shortDecimalTypes = new HashMap<>();
         for (ColumnDefinition column : columns) {
             ColumnStatistics statistics = file.findStatistics(column.id());
@@ -81,10 +87,13 @@ final class ScanPrinter {
                 storedTypes.put(column.id(), statistics.storedType());
                 if (statistics.shortDecimalType() != null) {
                     shortDecimalTypes.put(column.id(), statistics.shortDecimalType());
-                }
+                } else if (SqlType.NUMERIC.equals(Objects.requireNonNullElse(statistics.storedType().elementType(), statistics.storedType()))
+&& !(statistics.lowerBound() instanceof BigDecimal bound && !LargeNumerics.isLarge(bound))) {
+recodedColumnIds.add(column.id());
+}
             }
         }
-        return new FileGroup(storedTypes, shortDecimalTypes, hasDeletions(segment), file.getLayoutVersion());
+        return new FileGroup(storedTypes, shortDecimalTypes, recodedColumnIds, hasDeletions(segment), file.getLayoutVersion());
     }
 
     /** Prints {@code segments}, which are of one {@link FileGroup}. */
@@ -127,7 +136,10 @@ final class ScanPrinter {
             return printMissingValue(column, "file_row_number");
         }
         String sql = ParquetFiles.formatDecodedColumn("c" + column.id(), storedType, group.layoutVersion);
-        return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
+        if (group.recodedColumnIds.contains(column.id())) {
+sql = storedType.elementType() == null ? recodeNumeric(sql) : "list_transform(" + sql + ", lambda element: " + recodeNumeric("element") + ")";
+}
+return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
                 ? sql
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }
@@ -141,7 +153,15 @@ final class ScanPrinter {
                 + ConstantPrinter.printConstant(column.type(), column.parseMissingValue()) + " END";
     }
 
-    private String printMemoryRows(List<Segment> segments) {
+    /** Files of cluster format 2 and earlier have the negated {@link LargeNumerics#LIMIT} without its code. */
+private static String recodeNumeric(String sql) {
+BigDecimal number = LargeNumerics.LIMIT.negate();
+return """
+                CASE WHEN struct_extract(%1$s, 'value') = %2$s AND struct_extract(%1$s, 'excess') = '' \
+                THEN struct_update(%1$s, excess := '%3$s') ELSE %1$s END""".formatted(sql, number, LargeNumerics.encodeNumeric(number));
+}
+
+private String printMemoryRows(List<Segment> segments) {
         if (segments.isEmpty()) {
             return printMemoryGroup(segments, columns);
         }
