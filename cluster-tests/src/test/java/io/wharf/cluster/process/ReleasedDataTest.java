@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.wharf.data.LargeNumerics;
 import io.wharf.catalog.Catalog;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.common.ClusterFormat;
+import io.wharf.data.LargeNumerics;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
@@ -125,21 +125,23 @@ class ReleasedDataTest {
     }
 
     @Test
-void comparesTheFormerlyLeastNumeric(@TempDir Path directory) throws Exception {
-unpackFixture("e493ee98-least-numeric", Files.createDirectory(directory.resolve("cluster")));
-try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
-finalizeUpgrade(cluster);
-cluster.stopCluster();
-cluster.startCluster();
-assertThat(cluster.runPsql(NODE_ID, """
+    void comparesTheFormerlyLeastNumeric(@TempDir Path directory) throws Exception {
+        unpackFixture("e493ee98-least-numeric", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            finalizeUpgrade(cluster);
+            cluster.stopCluster();
+            cluster.startCluster();
+            assertThat(cluster.runPsql(NODE_ID, """
                     \\set QUIET on
                     INSERT INTO extremes VALUES ('-%1$s', '{-%1$s,NULL}'), (-1e19, NULL);
                     SET enable_local_executor = off;
-                    SELECT count(DISTINCT amount), count(DISTINCT amounts), min(amount) FROM extremes""".formatted(LargeNumerics.LIMIT)).strip()).isEqualTo("3|3|-10000000000000000000");
-}
-}
+                    SELECT count(DISTINCT amount), count(DISTINCT amounts), min(amount) FROM extremes""".formatted(LargeNumerics.LIMIT))
+                            .strip())
+                    .isEqualTo("3|3|-10000000000000000000");
+        }
+    }
 
-@Test
+    @Test
     void separatesGeneratorOfUnprivilegedCopy(@TempDir Path directory) throws Exception {
         unpackFixture("72a5b8e-shared-generators", Files.createDirectory(directory.resolve("cluster")));
         Properties login = new Properties();

@@ -59,15 +59,19 @@ final class CompoundRun {
         long tableId = planned.table().id();
         boolean isRepeated = appliedWrites.stream()
                 .anyMatch(applied -> applied.write().table().id() == tableId);
-        boolean isPlainInsert = planned.kind() == Write.Kind.INSERT
-                && planned.repeatPolicy() != Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION;
+
         // The earlier write can change the addresses of uncommitted rows.
         if (isRepeated
-                && !isPlainInsert
+                && planned.kind() != Write.Kind.INSERT
                 && !start.getSnapshot().getTable(tableId).equals(start.getBase().findTableState(tableId))) {
             throw WharfException.createUnsupported(
                     "after the transaction has changed table \"%s\", a statement whose second write of it is not an insert"
                             .formatted(planned.table().name()));
+        }
+        // The plan would find conflicts with the rows that the earlier write has removed.
+        if (planned.kind() == Write.Kind.INSERT && planned.repeatPolicy() != Write.RepeatPolicy.FAIL && isRepeated) {
+            throw WharfException.createUnsupported("ON CONFLICT in a statement's second write of table \"%s\""
+                    .formatted(planned.table().name()));
         }
         // The plan has not seen the keys that the earlier write has inserted.
         Write write = isRepeated ? planned.withKeyChecks() : planned;

@@ -1,11 +1,7 @@
 package io.wharf.executor.general;
 
-import java.util.HashSet;
-import io.wharf.data.LargeNumerics;
-import java.util.Set;
-import java.math.BigDecimal;
-import java.util.Objects;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.LargeNumerics;
 import io.wharf.data.SqlType;
 import io.wharf.duckdb.DuckDbTypes;
 import io.wharf.duckdb.ParquetFiles;
@@ -16,11 +12,15 @@ import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -30,7 +30,8 @@ final class ScanPrinter {
     private record FileGroup(
             Map<Integer, SqlType> storedTypesByColumnId,
             Map<Integer, SqlType> shortDecimalTypesByColumnId,
-            Set<Integer> recodedColumnIds, boolean hasDeletions,
+            Set<Integer> recodedColumnIds,
+            boolean hasDeletions,
             int layoutVersion) {}
 
     private static final int MAX_PLANNED_FILE_COUNT = 1000;
@@ -79,7 +80,7 @@ final class ScanPrinter {
     private FileGroup getFileGroup(Segment segment) {
         DataFile file = (DataFile) segment.data();
         Map<Integer, SqlType> storedTypes = new HashMap<>();
-Set<Integer> recodedColumnIds = new HashSet<>();
+        Set<Integer> recodedColumnIds = new HashSet<>();
         Map<Integer, SqlType> shortDecimalTypes = new HashMap<>();
         for (ColumnDefinition column : columns) {
             ColumnStatistics statistics = file.findStatistics(column.id());
@@ -87,13 +88,15 @@ Set<Integer> recodedColumnIds = new HashSet<>();
                 storedTypes.put(column.id(), statistics.storedType());
                 if (statistics.shortDecimalType() != null) {
                     shortDecimalTypes.put(column.id(), statistics.shortDecimalType());
-                } else if (SqlType.NUMERIC.equals(Objects.requireNonNullElse(statistics.storedType().elementType(), statistics.storedType()))
-&& !(statistics.lowerBound() instanceof BigDecimal bound && !LargeNumerics.isLarge(bound))) {
-recodedColumnIds.add(column.id());
-}
+                } else if (SqlType.NUMERIC.equals(Objects.requireNonNullElse(
+                                statistics.storedType().elementType(), statistics.storedType()))
+                        && !(statistics.lowerBound() instanceof BigDecimal bound && !LargeNumerics.isLarge(bound))) {
+                    recodedColumnIds.add(column.id());
+                }
             }
         }
-        return new FileGroup(storedTypes, shortDecimalTypes, recodedColumnIds, hasDeletions(segment), file.getLayoutVersion());
+        return new FileGroup(
+                storedTypes, shortDecimalTypes, recodedColumnIds, hasDeletions(segment), file.getLayoutVersion());
     }
 
     /** Prints {@code segments}, which are of one {@link FileGroup}. */
@@ -137,9 +140,11 @@ recodedColumnIds.add(column.id());
         }
         String sql = ParquetFiles.formatDecodedColumn("c" + column.id(), storedType, group.layoutVersion);
         if (group.recodedColumnIds.contains(column.id())) {
-sql = storedType.elementType() == null ? recodeNumeric(sql) : "list_transform(" + sql + ", lambda element: " + recodeNumeric("element") + ")";
-}
-return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
+            sql = storedType.elementType() == null
+                    ? recodeNumeric(sql)
+                    : "list_transform(" + sql + ", lambda element: " + recodeNumeric("element") + ")";
+        }
+        return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
                 ? sql
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }
@@ -154,14 +159,14 @@ return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.co
     }
 
     /** Files of cluster format 2 and earlier have the negated {@link LargeNumerics#LIMIT} without its code. */
-private static String recodeNumeric(String sql) {
-BigDecimal number = LargeNumerics.LIMIT.negate();
-return """
+    private static String recodeNumeric(String sql) {
+        BigDecimal number = LargeNumerics.LIMIT.negate();
+        return """
                 CASE WHEN struct_extract(%1$s, 'value') = %2$s AND struct_extract(%1$s, 'excess') = '' \
                 THEN struct_update(%1$s, excess := '%3$s') ELSE %1$s END""".formatted(sql, number, LargeNumerics.encodeNumeric(number));
-}
+    }
 
-private String printMemoryRows(List<Segment> segments) {
+    private String printMemoryRows(List<Segment> segments) {
         if (segments.isEmpty()) {
             return printMemoryGroup(segments, columns);
         }
