@@ -25,7 +25,7 @@ final class RollupAdvisor {
     static final int MAX_ROLLUP_COUNT = 96;
     static final int MAX_MEASURE_COUNT = 12;
 
-    /** Fewer statements, or values of their parameters, are served as well by a summary each. */
+    /** Fewer statements are served as well by a summary each. */
     private static final int MIN_STATEMENT_COUNT = 24;
 
     private static final int MAX_ENTRY_COUNT = 1024;
@@ -78,10 +78,10 @@ final class RollupAdvisor {
         this.source = source;
     }
 
-    /** Records a large aggregate whose own summary has {@code summaryKey}, and returns whether enough different ones have occurred. */
-    boolean admitStatement(Object summaryKey) {
+    /** Records a large aggregate with {@code shape}, and returns whether enough different ones have occurred. */
+    boolean admitStatement(SummaryShape shape) {
         if (statementHashes.size() < MIN_STATEMENT_COUNT) {
-            statementHashes.add(summaryKey.hashCode());
+            statementHashes.add(shape.token().hashCode());
         }
         return statementHashes.size() >= MIN_STATEMENT_COUNT
                 && keys.size() + measures.size() + demands.size() < MAX_ENTRY_COUNT;

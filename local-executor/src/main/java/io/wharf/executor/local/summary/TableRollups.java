@@ -180,7 +180,7 @@ final class TableRollups {
         lastMissSeconds = SummaryCache.getClockSeconds();
         Execution execution = request.execution();
         ValueRange window = request.window();
-        if (!advisor.admitStatement(request.key())
+        if (!advisor.admitStatement(request.shape())
                 || TableDifference.hasUncommittedRows(source.getTable(request.getSnapshot()))) {
             return null;
         }
