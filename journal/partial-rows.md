@@ -61,6 +61,12 @@ The profile of the upserts is flat, and most of it is the fixed cost of a commit
 - Merged versions kept the values of dropped columns, which a checkpoint lacks. Nodes would have sealed one chunk at different commits.
 - A backlog of hot upserts did not drain. Writes left the combiner's queue after a second without a commit, and then conflicted with each other. They now stay while the leader makes progress.
 
+## The sparse MERGE of a narrow table
+
+A MERGE of 1% of 10 million cached rows took a median of 0.68 s of CPU at 9d61dbd5, 0.92 at e493ee98, and 1.19 with smaller pages (16 statements, one run each).
+The block cache read and verified a block again for each page in it. Reading adjacent pages together gave 0.73, on a less loaded machine; those reads fell from 15% of the samples to 3%.
+Before that, the key search stopped using the primary key's runs while the key indexes fit the cache, which had been 14% of the samples, on one thread.
+
 ## Limits
 
 - A filter on an inherited column resolves it for all partial rows, and their files have no bounds for it. An index on the column avoids both.

@@ -64,7 +64,9 @@ final class PagedRowReader {
         return (pagedFile.kind() == ReadKind.LOOKUP && selection.getStoredBytes() <= MAX_FETCH_BYTES)
                         || pagedFile.countMissingBytes(selection.pages()) > 0
                 ? fetchRows(pagedFile, index, columns, positions, selection)
-                : memory.runTask(selection.maxPageBytes(), () -> decodeRows(index, pagedFile, columns, positions));
+                : memory.runTask(
+                        selection.maxPageBytes(),
+                        () -> decodeRows(index, new CoalescedPages(pagedFile, selection.pages()), columns, positions));
     }
 
     /** See {@link DataFileCache#openColumn}. */
