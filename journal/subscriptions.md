@@ -43,3 +43,10 @@ At 50,000 changes/s for 20 s, another group saw data that was 53 ms old at the m
 
 The goal of twice PostgreSQL's throughput is missed. The single sender process used about a whole core in most runs, so it probably bounds both
 subscribers here. Its times include its start. The binary format, which would spare it the conversion to text, has not been tried.
+
+## What independent tests found
+
+- An old row that is marked as complete can have only its key, if a partition lacks its root's `REPLICA IDENTITY FULL`. Its NULLs replaced unchanged TOAST values.
+- Two publications of a partition and its root copied the rows twice.
+- Inserting the surplus copies of a deleted row shifted their values past a generated column.
+- A table that `REFRESH` added was ahead of its parent, so its copy violated the foreign key forever. The copy's transaction now also applies the stream up to its snapshot.

@@ -211,6 +211,42 @@ class SubscriptionTest {
     }
 
     @Test
+    void copiesANewTableTogetherWithThePendingChangesOfItsParent() throws Exception {
+        executeOnBoth("CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int REFERENCES parents)");
+        TestCluster.executeSql(source, "INSERT INTO parents VALUES (1)");
+        createSubscription("TABLE parents");
+        awaitSameRows("TABLE parents");
+        alterSubscription("DISABLE");
+        TestCluster.executeSql(
+                source,
+                "INSERT INTO parents VALUES (2); INSERT INTO children VALUES (2); ALTER PUBLICATION changes ADD TABLE children");
+        alterSubscription("REFRESH PUBLICATION");
+        alterSubscription("ENABLE");
+        awaitSameRows("TABLE children");
+        TestCluster.executeSql(source, "INSERT INTO children VALUES (1)");
+        awaitSameRows("TABLE children");
+    }
+
+    @Test
+    void keepsGeneratedAndUnsentValues() throws Exception {
+        executeOnBoth("""
+                CREATE TABLE computed (a int, twice int GENERATED ALWAYS AS (2 * a) STORED, b int);
+                CREATE TABLE numbered (id int PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY, b int)""");
+        TestCluster.executeSql(target, "CREATE TABLE root (id int PRIMARY KEY, large text)");
+        TestCluster.executeSql(source, """
+                ALTER TABLE computed DROP twice, REPLICA IDENTITY FULL;
+                CREATE TABLE root (id int PRIMARY KEY, large text STORAGE EXTERNAL) PARTITION BY RANGE (id);
+                CREATE TABLE leaf PARTITION OF root DEFAULT; ALTER TABLE root REPLICA IDENTITY FULL; CREATE PUBLICATION leaves FOR TABLE leaf;
+                INSERT INTO computed VALUES (1, 5), (1, 5); INSERT INTO numbered VALUES (1); INSERT INTO root VALUES (1, repeat('x', 9000))""");
+        createSubscription("TABLE computed, numbered, root WITH (publish_via_partition_root)");
+        awaitSameRows("TABLE numbered");
+        alterSubscription("ADD PUBLICATION leaves");
+        TestCluster.executeSql(
+                source, "DELETE FROM computed WHERE ctid = '(0,1)'; UPDATE numbered SET b = 1; UPDATE root SET id = 2");
+        awaitSameRows("SELECT a, computed.b, numbered.*, root.id, length(large) FROM computed, numbered, root");
+    }
+
+    @Test
     void appliesCascadesOnlyAsThePublisherSendsThem() throws Exception {
         executeOnBoth(
                 "CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");

@@ -35,11 +35,16 @@ final class ChangeReader {
     private final Map<TableName, Long> copyPositions = new HashMap<>();
     private ChangeDecoder.@Nullable Begin transaction;
     private final Map<Integer, Subscription.Table> tablesByOid;
+    private final long lastCopyPosition;
     private long position;
 
     ChangeReader(PGReplicationStream stream, Subscription subscription, long position) {
         this.stream = stream;
         this.position = position;
+        this.lastCopyPosition = subscription.tables().stream()
+                .mapToLong(Subscription.Table::copyPosition)
+                .max()
+                .orElse(0);
         this.tablesByOid = Maps.uniqueIndex(subscription.tables(), Subscription.Table::publisherOid);
         subscription.tables().forEach(table -> copyPositions.put(table.name(), table.copyPosition()));
     }
@@ -84,7 +89,9 @@ final class ChangeReader {
                                 || sizeBytes >= MAX_BATCH_BYTES / 2
                                 || (elapsedNanos >= BATCH_NANOS && !isBusy))) {
                     return new Batch(changes, commit);
-                } else if (commit == null && input == null && elapsedNanos >= IDLE_BATCH_NANOS) {
+                } else if (commit == null
+                        && input == null
+                        && elapsedNanos >= (position < lastCopyPosition ? BATCH_NANOS : IDLE_BATCH_NANOS)) {
                     position = Math.max(position, stream.getLastReceiveLSN().asLong());
                     return new Batch(changes, new ChangeDecoder.Commit(position, SubscriptionStore.readClockMicros()));
                 }

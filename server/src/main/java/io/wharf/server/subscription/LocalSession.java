@@ -43,6 +43,7 @@ final class LocalSession implements SessionClient, AutoCloseable {
             "replica");
 
     private final SqlSession session;
+    private final Map<List<String>, List<String>> columnNamesByQuery = new HashMap<>();
     private final Map<TableName, String> ownerNames = new HashMap<>();
     private Function<List<ResultColumn>, RowStream> copyInput = _ -> RowStream.of(List.of());
 
@@ -78,6 +79,25 @@ final class LocalSession implements SessionClient, AutoCloseable {
                 .stream()
                 .map(ResultColumn::type)
                 .toList();
+    }
+
+    /** Returns the columns whose rows in pg_attribute meet {@code condition}, as of the first call. */
+    List<String> listColumnNames(TableName table, String condition) {
+        return columnNamesByQuery.computeIfAbsent(
+                List.of(table.formatSql(), condition),
+                _ -> executeSql(
+                                "SELECT attname::text FROM pg_attribute WHERE attrelid = $1::text::regclass AND NOT attisdropped AND "
+                                        + condition,
+                                table.formatSql())
+                        .stream()
+                        .map(row -> String.valueOf(row.getFirst()))
+                        .toList());
+    }
+
+    /** Begins a transaction block, in which {@link #listColumnNames} reads the catalog again. */
+    void beginChanges() {
+        columnNamesByQuery.clear();
+        executeSql("BEGIN");
     }
 
     /** Inserts the rows that {@code input} returns for {@code columnNames}, or for all columns if there are none. */

@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -92,6 +94,16 @@ final class Publisher implements AutoCloseable {
                                     first.partitioned());
                         });
             }
+        }
+        // A partition's rows belong to its ancestor if another publication has that.
+        Set<String> oids = tables.values().stream()
+                .filter(PublishedTable::partitioned)
+                .map(table -> Integer.toUnsignedString(table.oid()))
+                .collect(Collectors.toSet());
+        for (String oid : oids) {
+            List<List<String>> partitionOids =
+                    runSql("SELECT relid::oid FROM pg_partition_tree(?::oid) WHERE level > 0", oid);
+            tables.values().removeIf(table -> partitionOids.contains(List.of(Integer.toUnsignedString(table.oid()))));
         }
         return tables;
     }

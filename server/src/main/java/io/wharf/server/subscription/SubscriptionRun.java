@@ -45,10 +45,10 @@ final class SubscriptionRun {
     }
 
     /** Copies the new tables from one snapshot, in one commit that also changes the definition. */
-    void copyTables() throws SQLException {
+    void copyTables() throws SQLException, InterruptedException {
         long position = publisher.beginSnapshot();
         Map<TableName, Publisher.PublishedTable> publishedTables = publisher.listTables();
-        session.executeSql("BEGIN");
+        session.beginChanges();
         for (TableName name : entry.definition().listUncopiedTables()) {
             Publisher.PublishedTable table = publishedTables.get(name);
             if (table == null) {
@@ -65,16 +65,49 @@ final class SubscriptionRun {
                     columns -> new CopyDecoder(
                             target -> readRow(rows, target), name.name(), columns, TEXT_FORMAT, ZoneOffset.UTC));
         }
+        Subscription copied = entry.definition()
+                .withTables(entry.definition().tables().stream()
+                        .map(table -> table.copyPosition() == Subscription.UNCOPIED
+                                ? new Subscription.Table(table.name(), table.publisherOid(), position)
+                                : table)
+                        .toList());
+        if (copied.tables().size() > entry.definition().listUncopiedTables().size()) {
+            catchUp(copied, position);
+        }
         session.executeSql("SET LOCAL ROLE NONE");
-        store.replaceDefinition(
-                entry,
-                entry.definition()
-                        .withTables(entry.definition().tables().stream()
-                                .map(table -> table.copyPosition() == Subscription.UNCOPIED
-                                        ? new Subscription.Table(table.name(), table.publisherOid(), position)
-                                        : table)
-                                .toList()));
+        store.replaceDefinition(entry, copied);
         session.executeSql("COMMIT");
+    }
+
+    /** Brings the earlier tables to {@code position} or beyond, so that the commit of a copy shows one state of the publisher. */
+    private void catchUp(Subscription copied, long position) throws SQLException, InterruptedException {
+        try (Publisher source = new Publisher(copied)) {
+            ChangeReader reader = new ChangeReader(openStream(source), copied, committedPosition);
+            ChangeDecoder.Commit commit;
+            do {
+                ChangeReader.Batch batch = reader.readBatch(() -> false);
+                applyChanges(batch);
+                commit = batch.commit();
+            } while (commit == null || commit.endPosition() < position);
+            session.executeSql("SET LOCAL ROLE NONE");
+            store.advancePosition(entry, committedPosition, commit.endPosition(), commit.timeMicros());
+        }
+    }
+
+    private PGReplicationStream openStream(Publisher source) throws SQLException {
+        committedPosition = store.findProgress(entry.id()).orElseThrow().position();
+        source.releaseSlot(entry.id());
+        long slotPosition = source.readSlotPosition();
+        // The publisher would skip to the slot's position without an error.
+        if (committedPosition != 0 && slotPosition > committedPosition) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the replication slot is at %s, but the changes after %s are not applied; create the subscription again on empty tables"
+                            .formatted(
+                                    Publisher.formatPosition(slotPosition),
+                                    Publisher.formatPosition(committedPosition)));
+        }
+        return source.openStream(entry.id(), Math.max(committedPosition, slotPosition));
     }
 
     private static boolean readRow(CopyOut rows, OutputBuffer target) {
@@ -91,20 +124,8 @@ final class SubscriptionRun {
 
     /** Runs until it fails. This thread reads the next batch while another applies the last. */
     void applyStream(Runnable commitListener) throws SQLException, InterruptedException, ExecutionException {
-        committedPosition = store.findProgress(entry.id()).orElseThrow().position();
-        publisher.releaseSlot(entry.id());
-        long slotPosition = publisher.readSlotPosition();
-        // The publisher would skip to the slot's position without an error.
-        if (committedPosition != 0 && slotPosition > committedPosition) {
-            throw new WharfException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the replication slot is at %s, but the changes after %s are not applied; create the subscription again on empty tables"
-                            .formatted(
-                                    Publisher.formatPosition(slotPosition),
-                                    Publisher.formatPosition(committedPosition)));
-        }
-        PGReplicationStream stream = publisher.openStream(entry.id(), committedPosition);
-        ChangeReader reader = new ChangeReader(stream, entry.definition(), Math.max(committedPosition, slotPosition));
+        PGReplicationStream stream = openStream(publisher);
+        ChangeReader reader = new ChangeReader(stream, entry.definition(), committedPosition);
         try (ExecutorService applier = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("subscription-applier").daemon().factory())) {
             Future<?> application = CompletableFuture.completedFuture(true);
@@ -138,8 +159,21 @@ final class SubscriptionRun {
 
     private void applyBatch(ChangeReader.Batch batch, Runnable commitListener) {
         if (!isInTransaction) {
-            session.executeSql("BEGIN");
+            session.beginChanges();
         }
+        applyChanges(batch);
+        ChangeDecoder.Commit commit = batch.commit();
+        isInTransaction = commit == null;
+        if (commit != null) {
+            session.executeSql("SET LOCAL ROLE NONE");
+            store.advancePosition(entry, committedPosition, commit.endPosition(), commit.timeMicros());
+            session.executeSql("COMMIT");
+            committedPosition = commit.endPosition();
+            commitListener.run();
+        }
+    }
+
+    private void applyChanges(ChangeReader.Batch batch) {
         for (ChangeDecoder.Message message : batch.changes()) {
             if (message instanceof ChangeDecoder.RowChange change) {
                 getChanges(change.relation()).addChange(change.oldRow(), change.newRow());
@@ -154,15 +188,6 @@ final class SubscriptionRun {
             }
         }
         changesByTable.values().forEach(TableChanges::applyChanges);
-        ChangeDecoder.Commit commit = batch.commit();
-        isInTransaction = commit == null;
-        if (commit != null) {
-            session.executeSql("SET LOCAL ROLE NONE");
-            store.advancePosition(entry, committedPosition, commit.endPosition(), commit.timeMicros());
-            session.executeSql("COMMIT");
-            committedPosition = commit.endPosition();
-            commitListener.run();
-        }
     }
 
     private TableChanges getChanges(ChangeDecoder.Relation relation) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,7 @@ final class TableChanges {
     }
 
     void addChange(@Nullable List<@Nullable String> oldRow, @Nullable List<@Nullable String> sentRow) {
-        List<@Nullable String> newRow = oldRow == null || sentRow == null
-                ? sentRow
-                : fillUnchanged(
-                        sentRow, oldRow, index -> relation.keyIndexes().isEmpty() || keyIndexes.contains(index));
+        List<@Nullable String> newRow = oldRow == null || sentRow == null ? sentRow : fillUnchanged(sentRow, oldRow);
         if (keyIndexes.isEmpty()) {
             Optional.ofNullable(oldRow).ifPresent(row -> countDeltas.merge(row, -1, Integer::sum));
             Optional.ofNullable(newRow).ifPresent(row -> countDeltas.merge(row, 1, Integer::sum));
@@ -77,13 +73,13 @@ final class TableChanges {
         List<@Nullable String> insertedRow = insertedRows.remove(key);
         if (insertedRow != null) {
             if (newRow != null) {
-                addInsert(fillUnchanged(newRow, insertedRow, _ -> true));
+                addInsert(fillUnchanged(newRow, insertedRow));
             }
         } else if (newRow == null) {
             updatedRows.remove(key);
             deletedRows.add(oldRow);
         } else if (key.equals(selectKey(newRow))) {
-            updatedRows.merge(key, newRow, (earlierRow, laterRow) -> fillUnchanged(laterRow, earlierRow, _ -> true));
+            updatedRows.merge(key, newRow, (earlierRow, laterRow) -> fillUnchanged(laterRow, earlierRow));
         } else {
             // The row keeps its unsent values and its local columns, so it cannot be deleted and inserted.
             applyChanges();
@@ -114,16 +110,16 @@ final class TableChanges {
         return key;
     }
 
-    private static List<@Nullable String> fillUnchanged(
-            List<@Nullable String> row, List<@Nullable String> earlierRow, IntPredicate isKnown) {
+    /** An unchanged value is not NULL, so a NULL in {@code earlierRow} is a value that was not sent. */
+    private static List<@Nullable String> fillUnchanged(List<@Nullable String> row, List<@Nullable String> earlierRow) {
         return !row.contains(ChangeDecoder.UNCHANGED)
                 ? row
                 : IntStream.range(0, row.size())
-                        .<@Nullable String>mapToObj(
-                                index -> (ChangeDecoder.UNCHANGED.equals(row.get(index)) && isKnown.test(index)
-                                                ? earlierRow
-                                                : row)
-                                        .get(index))
+                        .<@Nullable String>mapToObj(index -> (ChangeDecoder.UNCHANGED.equals(row.get(index))
+                                                && earlierRow.get(index) != null
+                                        ? earlierRow
+                                        : row)
+                                .get(index))
                         .toList();
     }
 }

@@ -113,16 +113,23 @@ final class TargetTable {
             List<Integer> keyIndexes,
             @Nullable List<List<@Nullable String>> oldRows,
             List<List<@Nullable String>> newRows) {
+        if (newRows.isEmpty()) {
+            return;
+        }
         Source source = new Source();
         String condition = source.matchKeys(keyIndexes, Objects.requireNonNullElse(oldRows, newRows));
         List<String> assignments = new ArrayList<>();
+        List<String> identityNames = session.listColumnNames(name, "attidentity = 'a'");
+        List<String> identityTests = new ArrayList<>();
         for (int index : IntStream.range(0, types.size())
                 .filter(index -> oldRows != null || !keyIndexes.contains(index))
                 .toArray()) {
             List<Boolean> unchangedFlags = newRows.stream()
                     .map(row -> ChangeDecoder.UNCHANGED.equals(row.get(index)))
                     .toList();
-            if (unchangedFlags.contains(false)) {
+            if (identityNames.contains(columnNames.get(index)) && !keyIndexes.contains(index)) {
+                identityTests.add(formatColumn(index) + " = " + source.addColumn(index, newRows));
+            } else if (unchangedFlags.contains(false)) {
                 String value = source.addColumn(index, newRows);
                 assignments.add(TableName.quoteName(columnNames.get(index)) + " = "
                         + (unchangedFlags.contains(true)
@@ -133,6 +140,20 @@ final class TargetTable {
                                                 value)
                                 : value));
             }
+        }
+        if (!identityTests.isEmpty()
+                && !session.executeSql(
+                                "SELECT 1 FROM %s t, %s WHERE %s AND NOT (%s)"
+                                        .formatted(
+                                                name.formatSql(),
+                                                source.formatSql(),
+                                                condition,
+                                                String.join(" AND ", identityTests)),
+                                source.arrays.toArray())
+                        .isEmpty()) {
+            throw new WharfException(
+                    SqlState.GENERATED_ALWAYS,
+                    "the publisher has changed a GENERATED ALWAYS column of " + name.formatSql());
         }
         if (!assignments.isEmpty()) {
             session.executeSql(
@@ -168,10 +189,18 @@ final class TargetTable {
                                         ? "::text"
                                         : ""))
                 .collect(Collectors.joining(" AND "));
+        List<String> writableNames = session.listColumnNames(name, "attgenerated = ''");
         List<List<@Nullable Object>> surplusRows = new ArrayList<>();
         for (List<@Nullable Object> deleted : session.executeSql(
-                "DELETE FROM %s t USING %s WHERE %s RETURNING %s, t.*"
-                        .formatted(name.formatSql(), source.formatSql(), condition, rowIndex),
+                "DELETE FROM %s t USING %s WHERE %s RETURNING %s, %s"
+                        .formatted(
+                                name.formatSql(),
+                                source.formatSql(),
+                                condition,
+                                rowIndex,
+                                writableNames.stream()
+                                        .map(column -> "t." + TableName.quoteName(column))
+                                        .collect(Collectors.joining(", "))),
                 source.arrays.toArray())) {
             if (counts.merge(rows.get(((Long) Objects.requireNonNull(deleted.getFirst())).intValue()), -1, Integer::sum)
                     < 0) {
@@ -181,7 +210,7 @@ final class TargetTable {
         if (!surplusRows.isEmpty()) {
             session.copyRows(
                     name,
-                    List.of(),
+                    writableNames,
                     columns -> RowStream.of(List.of(
                             RowBatch.of(columns.stream().map(ResultColumn::type).toList(), surplusRows))));
         }
