@@ -72,6 +72,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Queries that the fast paths had not seen](unseen-queries.md)
 - [Windows whose cost does not grow with their rows](window-summaries.md)
 - [The cost of keeping summaries current](summary-update-costs.md)
+- [Sharing summaries among thousands of statements](rollups.md)
 - [One planner and one Parquet writer](physical-planner.md)
 
 ## General executor
