@@ -83,6 +83,8 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [DuckDB's fixes after version 2.0.0](duckdb-later-fixes.md)
 - [Query workers](query-workers.md)
 - [Distributed scans](distributed-scans.md)
+- [Exchanges](exchanges.md)
+- [Ad-hoc queries on one node](ad-hoc-queries.md)
 
 ## SQL
 

@@ -1,5 +1,7 @@
 # Distributed scans
 
+[Exchanges](exchanges.md) replaced the plan shapes and the scheduler of this entry.
+
 ## Problem
 
 More nodes gave a group more concurrent queries, but no faster single query. A large scan should use all the nodes of

@@ -1,5 +1,6 @@
 package io.wharf.executor.fragment;
 
+import io.wharf.sql.function.FloatAggregates;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -202,8 +203,10 @@ public final class PlanFragmenter {
         List<Symbol> keys = listGroupKeys(aggregate);
         if (input.colocatesGroups(keys) || !aggregate.calls().stream().allMatch(AggregateSplitter::isSplittable)) {
             Set<Symbol> inputs = Plans.getReferencedSymbols(aggregate);
-            return renamePartitionKeys(
-                    applyNode(aggregate, exchanges.colocateGroups(input, keys, inputs), inputs),
+            // Sending a row costs more than adding it to a state of fixed size.
+boolean hasSmallStates = aggregate.calls().stream().allMatch(call -> !call.distinct() && (AggregateSplitter.isSplittable(call) || FloatAggregates.findAggregate(call.function()) != null));
+Fragment rows = hasSmallStates && !input.colocatesGroups(keys) ? exchanges.gatherRows(input, inputs, true) : exchanges.colocateGroups(input, keys, inputs);
+return renamePartitionKeys(applyNode(aggregate, rows, inputs),
                     Plans.passSymbols(keys));
         }
         AggregateSplitter splitter = new AggregateSplitter(aggregate, symbols, input::colocatesGroups);

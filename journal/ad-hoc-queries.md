@@ -1,0 +1,30 @@
+# Ad-hoc queries on one node
+
+## Problem
+
+TPC-DS at scale 1 took twice the time of the DuckDB that Wharf embeds.
+
+## Settings
+
+CPU seconds of freshly started workers for 14 of the queries, on four cores of a busy machine, one run each.
+
+| Change | Seconds | Kept |
+|---|---|---|
+| None | 10.6 | |
+| Planning once, by passing the SQL as a parameter of `query()` | 10.4 | No. On 13 short queries it gained 4% and 1% |
+| The operator cache | 10.6 | No |
+| The page index, and DuckDB's default prefetch gap | 10.7 | No |
+| `join_filter_pushdown` | 8.2 | No: it is [unsound](bugs/queries/distinct-on-join-filter.md), and a rule cannot be enabled for one query |
+| All rules, and the operator cache | 8.8 | No |
+
+## Key ranges
+
+`JoinKeyRanges` runs `min` and `max` on the small, filtered side of an inner join, and adds the range to the join's conditions. File pruning and DuckDB's row group
+statistics then use it. It does so only if the bounds of the large table's files show that it is clustered by that key, since it
+costs a query. Q37 went from 340 to 220 ms of CPU time, Q82 from 410 to 200, and Q15 from 320 to 80. Unlike DuckDB's rule, it does not filter by a set of scattered keys.
+
+## Idle cores
+
+A query on under 2 million rows had one thread. The heavy lane has all cores, but starves when they are busy, and the node cannot tell that from the machine's
+load, because groups are pinned to cores. So `LaneRace` starts the query in both lanes. The loser's work is wasted, but the heavy lane takes only idle time.
+A cancelled query needs some CPU time to end, so races pause for longer after each consecutive loss of the heavy lane.

@@ -1,0 +1,49 @@
+# Exchanges
+
+## Problem
+
+A query was split at one scan, in three shapes, and its partial results had to fit in a 16th of the coordinator's heap. A join of
+two large tables, a window, or an aggregate with millions of groups ran on one node. Reads and writes each had a scheduler.
+
+## Options
+
+Only the chosen ones were built, so these are arguments and not measurements.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Stored or pipelined stages | Stored. A task is an ordinary query of the general executor, holds one admission permit, and can run twice | Pipelined stages must all be admitted together, and one lost node fails them all |
+| Where rows wait | On the node that computed them | In the store they would survive that node, but load what all groups share, with three copies |
+| When to plan | While running. The fragmenter asks for the real size of an exchange before it chooses between a broadcast and partitioning | Files have no distinct-value counts, so an estimate after a filter would be a guess |
+| How a plan names an exchange | As an `InputRelation` that the general executor reads by pages | A new kind of `Plan` would need a case in each rewrite, although none moves work across it |
+| Evaluation order | A data exception in a stage restarts the query on one node, which decides whether it is real | Deferring fallible columns across exchanges would repeat `ExpressionPlacement` |
+| Sorts | One task, after a top-N in each task | Ranges need a sample and two more passes, and the rows still leave through one connection |
+| Writes | They share the scheduler, and keep their key ranges | Hash partitions would lose the clustering of the target's files, and the key join |
+
+A task that chooses among ties can choose other rows when it runs again. Its finished readers are then discarded too.
+
+## Cost
+
+A row costs much more in an exchange than in DuckDB. These are CPU times in seconds of three nodes that shared four cores of a busy
+machine, before their JIT compilers had finished. The tables had 8 and 2 million rows.
+
+| Query | One node | Three nodes |
+|---|---|---|
+| Sum in 2 million groups | 1.9 | 7.2, 8.0 |
+| `count(DISTINCT)` | 0.7 | 3.5, 3.6 |
+| Join with both inputs partitioned | 1.6 | 3.7, 3.8 |
+
+The profile was flat: no Java method had over 2%. So the fragmenter avoids exchanges where it can. Each task reads a small table from
+its files, a filter that leaves many rows is streamed by one node, and so are the rows of aggregates with small states but no partial form.
+
+## What went wrong
+
+- Tasks of under 2 million rows ran in the light lane: on one thread, at normal priority, and with a restart after 1 s.
+- The fragmenter first built one filter for each join. `BarrierLowering` put a projection between them, which fixed DuckDB's join order, and
+  TPC-DS Q72 took 56 s of CPU time instead of 1 to 3. We first blamed the [key ranges](ad-hoc-queries.md) that were added at the same time.
+- With one task for every few rows, the differential scripts took 466 s. A small stage now has one task for each node.
+
+## Checks
+
+With `distributed_scan_rows = 1` on three nodes, 34 differential scripts and three grammars differed from PostgreSQL once, in the last digits of `regr_slope` and `corr`.
+`DistributedDifferentialTest` runs a subset by default, and `-Dwharf.differential.scripts` selects others. At a threshold of 1 million rows, 102 of the 103 TPC-DS statements
+at scale 1 returned the rows of one node; Q4 exceeded that run's timeout of 10 s.
