@@ -28,3 +28,8 @@ costs a query. Q37 went from 340 to 220 ms of CPU time, Q82 from 410 to 200, and
 A query on under 2 million rows had one thread. The heavy lane has all cores, but starves when they are busy, and the node cannot tell that from the machine's
 load, because groups are pinned to cores. So `LaneRace` starts the query in both lanes. The loser's work is wasted, but the heavy lane takes only idle time.
 A cancelled query needs some CPU time to end, so races pause for longer after each consecutive loss of the heavy lane.
+
+## Result
+
+`bench tpcds` at scale 1, on 8 cores of a quiet machine, gave 13.9 s for e493ee98 against 6.4 s for DuckDB in one run, with equal answers. The runs with these changes exceeded
+the time that was allowed for them, start-up and loading included, as did two of e493ee98. So the gain of `LaneRace`, and the new ratio, are not measured.

@@ -35,6 +35,25 @@ machine, before their JIT compilers had finished. The tables had 8 and 2 million
 The profile was flat: no Java method had over 2%. So the fragmenter avoids exchanges where it can. Each task reads a small table from
 its files, a filter that leaves many rows is streamed by one node, and so are the rows of aggregates with small states but no partial form.
 
+## Eight nodes
+
+Eight nodes with 2 cores each shared a quiet machine of 32 cores. The tables had 48 and 12 million rows. Each cell has the milliseconds of three alternating runs on restarted
+nodes: of a query's second execution, and for exchanges also of its fourth. All answers were equal.
+
+| Query | One node | Eight, e493ee98 | Eight, exchanges | Fourth execution |
+|---|---|---|---|---|
+| Sum in 7 groups | 690, 646, 567 | 271, 409, 363 | 555, 501, 549 | 445, 500, 367 |
+| Join to a small table | 1,245, 898, 1,171 | 450, 363, 377 | 502, 592, 534 | 615, 668, 450 |
+| Sum in 12 million groups | 8,257, 6,974, 7,161 | 8,284, 7,457, 6,615 | 4,635, 4,591, 4,469 | 4,041, 3,649, 3,422 |
+| `count(DISTINCT)` | 6,611, 5,049, 5,132 | 5,244, 5,211, 5,072 | 2,666, 2,279, 2,203 | 2,536, 2,314, 2,115 |
+| Join of both, filtered | 1,496, 1,235, 1,295 | 583, 650, 413 | 805, 705, 503 | 706, 501, 521 |
+| Join of both | 5,197, 4,808, 4,355 | 1,530, 1,276, 1,368 | 1,742, 1,381, 1,336 | 1,383, 1,206, 1,169 |
+| Window | 1,537, 1,443, 1,286 | 1,518, 1,254, 1,135 | 697, 597, 526 | 699, 583, 516 |
+
+Exchanges halve the time of the queries that ran on one node, but eight nodes are only 1.3 to 4 times as fast as one, against a goal of 6. The first two queries are **slower**
+than before, by about 40%. We suspect the fixed cost of four tasks for each node instead of one, in cold JVMs; that is not measured. Killing a worker
+halfway made the join take 1.9, 1.6 and 1.6 times as long, against a goal of 1.5.
+
 ## What went wrong
 
 - Tasks of under 2 million rows ran in the light lane: on one thread, at normal priority, and with a restart after 1 s.

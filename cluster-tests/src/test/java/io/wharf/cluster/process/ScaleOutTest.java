@@ -157,7 +157,7 @@ class ScaleOutTest {
                 Connection connection = cluster.openConnection(COORDINATOR);
                 Statement statement = connection.createStatement()) {
             Future<Boolean> result = threads.submit(() -> statement.execute(ENDLESS_SQL));
-            await().atMost(TIMEOUT).until(() -> cluster.readMetric(WORKER, RUNNING_PARTS_METRIC) == 1);
+            await().atMost(TIMEOUT).until(() -> cluster.readMetric(WORKER, RUNNING_PARTS_METRIC) >= 1);
             statement.cancel();
             assertThatThrownBy(result::get)
                     .cause()

@@ -170,17 +170,24 @@ final class JoinFragmenter {
     }
 
     /**
- * Returns one filter over the product of all relations, since the general executor may not reorder joins across a filter. A condition
- * that can fail waits for all joins, unless it is a key.
- */
-private Plan createInnerJoin(Plan left, Plan right) {
-Plan product = createProduct(left, right);
-InnerJoins joins = InnerJoins.flattenTree(Plans.addFilter(product, takeConjuncts(conjunct -> Expressions.isLocalTo(conjunct, product)
-&& (!Fallibility.canFail(conjunct) || !JoinKey.findKeys(List.of(conjunct), left, right).isEmpty()))));
-return Plans.addFilter(joins.relations().stream().reduce(JoinFragmenter::createProduct).orElseThrow(), joins.conjuncts());
-}
+     * Returns one filter over the product of all relations, since the general executor may not reorder joins across a filter. A condition
+     * that can fail waits for all joins, unless it is a key.
+     */
+    private Plan createInnerJoin(Plan left, Plan right) {
+        Plan product = createProduct(left, right);
+        InnerJoins joins = InnerJoins.flattenTree(Plans.addFilter(
+                product,
+                takeConjuncts(conjunct -> Expressions.isLocalTo(conjunct, product)
+                        && (!Fallibility.canFail(conjunct)
+                                || !JoinKey.findKeys(List.of(conjunct), left, right)
+                                        .isEmpty()))));
+        return Plans.addFilter(
+                joins.relations().stream().reduce(JoinFragmenter::createProduct).orElseThrow(), joins.conjuncts());
+    }
 
-private static Plan createProduct(Plan left, Plan right) { return new Plan.Join(Plan.JoinKind.INNER, left, right, Expressions.TRUE, false); }
+    private static Plan createProduct(Plan left, Plan right) {
+        return new Plan.Join(Plan.JoinKind.INNER, left, right, Expressions.TRUE, false);
+    }
 
     /** Treats the right input like a subquery of each left row. */
     private Fragment fragmentDependentJoin(Plan.Join join) {

@@ -1,6 +1,5 @@
 package io.wharf.executor.fragment;
 
-import io.wharf.sql.function.FloatAggregates;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -9,6 +8,7 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.optimizer.pruning.ConstantFolder;
 import io.wharf.optimizer.rewrite.InnerJoins;
 import io.wharf.optimizer.rewrite.LiveSymbols;
+import io.wharf.sql.function.FloatAggregates;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -204,10 +204,14 @@ public final class PlanFragmenter {
         if (input.colocatesGroups(keys) || !aggregate.calls().stream().allMatch(AggregateSplitter::isSplittable)) {
             Set<Symbol> inputs = Plans.getReferencedSymbols(aggregate);
             // Sending a row costs more than adding it to a state of fixed size.
-boolean hasSmallStates = aggregate.calls().stream().allMatch(call -> !call.distinct() && (AggregateSplitter.isSplittable(call) || FloatAggregates.findAggregate(call.function()) != null));
-Fragment rows = hasSmallStates && !input.colocatesGroups(keys) ? exchanges.gatherRows(input, inputs, true) : exchanges.colocateGroups(input, keys, inputs);
-return renamePartitionKeys(applyNode(aggregate, rows, inputs),
-                    Plans.passSymbols(keys));
+            boolean hasSmallStates = aggregate.calls().stream()
+                    .allMatch(call -> !call.distinct()
+                            && (AggregateSplitter.isSplittable(call)
+                                    || FloatAggregates.findAggregate(call.function()) != null));
+            Fragment rows = hasSmallStates && !input.colocatesGroups(keys)
+                    ? exchanges.gatherRows(input, inputs, true)
+                    : exchanges.colocateGroups(input, keys, inputs);
+            return renamePartitionKeys(applyNode(aggregate, rows, inputs), Plans.passSymbols(keys));
         }
         AggregateSplitter splitter = new AggregateSplitter(aggregate, symbols, input::colocatesGroups);
         Plan partial = splitter.createPartialPlan(input.plan());

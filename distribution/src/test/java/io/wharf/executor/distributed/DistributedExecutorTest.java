@@ -1,6 +1,5 @@
 package io.wharf.executor.distributed;
 
-import io.wharf.executor.QueryProfile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
 import io.wharf.executor.PagedRows;
+import io.wharf.executor.QueryProfile;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.MutatingDatabase;
@@ -163,7 +163,7 @@ class DistributedExecutorTest {
                 "SELECT count(*) FROM facts WHERE random() < 2",
                 "SELECT count(*) FROM (SELECT id FROM facts WHERE flag LIMIT 10) f",
                 "SELECT id FROM facts",
-"SELECT status, stddev(weight) > 0 FROM facts GROUP BY 1",
+                "SELECT status, stddev(weight) > 0 FROM facts GROUP BY 1",
                 "SELECT id, array_agg(n) FROM facts, unnest(ARRAY[quantity, 0]) n WHERE quantity = 3 GROUP BY id"
             })
     void keepsQueryOnOneNode(String sql) {
@@ -220,15 +220,24 @@ class DistributedExecutorTest {
     }
 
     @Test
-void profilesEachStage() {
-addHealthyWorkers(2);
-ExecutionContext context = new ExecutionContext(database.getSnapshot(), List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
-QueryProfile profile = coordinator.get().prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query("SELECT count(DISTINCT id) FROM facts", List.of(), false), context.snapshot())).profileRun(context);
-assertThat(profile.rowCount()).isOne();
-assertThat(String.join("\n", profile.lines())).containsSubsequence("Distributed on 3 nodes", "Exchange 1, partitioned by hash", "Scan on facts", "Exchange 2: ");
-}
+    void profilesEachStage() {
+        addHealthyWorkers(2);
+        ExecutionContext context = new ExecutionContext(
+                database.getSnapshot(), List.of(), _ -> List.of(), FixedSession.NEW_YORK, new Cancellation());
+        QueryProfile profile = coordinator
+                .get()
+                .prepareQuery(TestQueries.bindQuery(
+                        new QueryGenerator.Query("SELECT count(DISTINCT id) FROM facts", List.of(), false),
+                        context.snapshot()))
+                .profileRun(context);
+        assertThat(profile.rowCount()).isOne();
+        assertThat(String.join("\n", profile.lines()))
+                .containsSubsequence(
+                        "Distributed on 3 nodes", "Exchange 1, partitioned by hash", "Scan on facts", "Exchange 2: ");
+    }
 
-@Test void spillsExchangesThatExceedTheirMemory() {
+    @Test
+    void spillsExchangesThatExceedTheirMemory() {
         replaceGroup(10_000, LONG_TIMEOUT, LONG_TIMEOUT);
         addHealthyWorkers(2);
         compareResults(JOIN_SQL);
