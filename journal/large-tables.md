@@ -9,7 +9,7 @@ In `bench mixed --profile large` on 10 million rows at 0.05x, with two caches of
 |---|---|
 | A scan went to the general executor if one of its files did not fit, unless an index left under a 128th of the rows | Cached files use their structures, and the others are filtered by page. Pages have bounds |
 | Each range of a row was a request to a storage node, after a quorum read: about 17 messages for a row | One request reads all ranges. The record of a blob is kept while its replica answers within 15 ms |
-| Dictionary pages had 20,480 rows, and a read decoded a whole page and opened the cache file for it | Pages have 2,048 to 4,096 rows, decoding ends at the last needed row, and a read opens the file once |
+| Dictionary pages had 20,480 rows, and a read decoded a whole page and opened the cache file for it | They have 10,240, decoding ends at the last needed row, and a read opens the file once |
 | Each search of an uncached key index read its 64 KB of fences | They are cached in the heap |
 | The columns of indexed searches had the priority of scans, although they are optional | In a full cache, they compete by frequency |
 | The general executor used no index | The local executor supplies the rows of its indexed scans |
@@ -22,17 +22,15 @@ The table had 10 million rows: 204 MB, and 207 MB of indexes. Each cache had 16 
 
 | Request | MB fetched before | After | Node CPU ms before | After | Storage CPU ms before | After |
 |---|---|---|---|---|---|---|
-| All 15 columns by key | 0.29 | 0.24 | 12 | 10 | 9.5 | 3.8 |
-| The same by tracking code | 0.25 | 0.21 | 10 | 7 | 7.9 | 2.0 |
-| A customer's last 20 rows | 3.0 | 2.0 | 36 | 25 | 19 | 12 |
-| A day of a rare customer | 0.22 | 0.11 | 14 | 6 | 5.2 | 2.1 |
-| A day of the busiest customer | 2.1 | 0.45 | 126 | 50 | 33 | 11 |
-| An hour of a carrier, without an index | 1.8 | 0.20 | 150 | 34 | 48 | 9 |
-| A recursive query with a tracking code | 60 | 0.03 | 1,260 | 60 | 300 | 16 |
+| All 15 columns by key | 0.29 | 0.27 | 12 | 11 | 9.5 | 4.7 |
+| The same by tracking code | 0.25 | 0.24 | 10 | 9 | 7.9 | 3.8 |
+| A customer's last 20 rows | 3.0 | 2.5 | 36 | 29 | 19 | 22 |
+| A day of a rare customer | 0.22 | 0.09 | 14 | 9 | 5.2 | 4.4 |
+| A day of the busiest customer | 2.1 | 0.30 | 126 | 47 | 33 | 9 |
+| An hour of a carrier, without an index | 1.8 | 0.14 | 150 | 29 | 48 | 13 |
+| A recursive query with a tracking code | 60 | 0.03 | 1,260 | 74 | 300 | 26 |
 
-An intermediate build on a busier machine had the same bytes within 0.13 MB, and no gain in the node's CPU time for the first two requests.
-
-With that build, the job above had no miss, and its dashboard p99 fell from 2,179 to 285 ms; two shapes still had 9 s. Those stalls led to the range index: a run at 0.1x with
+Without the last change, and with shorter pages, the job above had no miss, and its dashboard p99 fell from 2,179 to 285 ms; two shapes still had 9 s. Those stalls led to the range index: a run at 0.1x with
 88 MB of caches had 159 fallbacks to the general executor without that change, and two runs with uuid keys and 96 MB had one and none with it.
 In the last, no request missed, and the p99 was 159 ms for dashboards and 827 ms for ingest, with 8 s in its first 10 s.
 
@@ -55,7 +53,7 @@ that prunes every recent window.
 ## What failed
 
 - Pages of 1,024 rows made a DuckDB scan of a compressed text column 25 to 55% slower, and pages of 2,048 rows about 13%. They saved no bytes in a lookup, so strings keep 4,096 rows.
-  Scans of numbers changed by less than the noise, which was about 30%.
+  Dictionary pages of 4,096 rows brought the first three requests to 0.24, 0.21 and 2.0 MB, but made a cached aggregate 12 to 25% slower.
 - The first guess for the remaining stalls was eviction during a query. The log showed the failed range indexes instead.
 
 ## Limits

@@ -139,7 +139,7 @@ final class ChunkEncoder {
         if (dictionary != null) {
             return BitPacking.computeByteCount(ParquetWriter.PAGE_ROW_COUNT, dictionary.getWidth()) <= TARGET_PAGE_BYTES
                     ? ParquetWriter.PAGE_ROW_COUNT
-                    : ParquetWriter.SHORT_PAGE_ROW_COUNT;
+                    : ParquetWriter.PAGE_ROW_COUNT / 2;
         }
         int rowCount = ParquetWriter.SHORT_PAGE_ROW_COUNT;
         long bytesPerRow = encoding == Encoding.DELTA_BINARY_PACKED

@@ -36,7 +36,7 @@ public final class ParquetWriter {
     /** The most rows of a page. It is a multiple of DuckDB's vector size. */
     public static final int PAGE_ROW_COUNT = 20_480;
 
-    /** The most rows of a page whose values are wide or are decoded from the start of the page. */
+    /** The most rows of a page without a dictionary, whose values are wide or are decoded from the start of the page. */
     public static final int SHORT_PAGE_ROW_COUNT = PAGE_ROW_COUNT / 5;
 
     private static final int PAGES_PER_ROW_GROUP = 6;
