@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Types, functions and generated columns under privileges, concurrent DDL and partial rows. */
 class UserObjectTest extends AccessTestBase {
@@ -157,5 +159,75 @@ class UserObjectTest extends AccessTestBase {
         remote.expectError("COMMIT", "40001");
         int rowCount = runDuringInserts("ALTER TABLE events ATTACH PARTITION staged DEFAULT", "staged");
         assertThat(local.queryValue("SELECT count(*) FROM events")).isEqualTo(Integer.toString(50_001 + rowCount));
+    }
+
+    @Test
+    void refusesTypeChangeOfPartitionColumn() {
+        createPartitionedTable();
+        local.expectError("ALTER TABLE low ALTER note TYPE text USING upper(note)", "0A000");
+        local.execute("ALTER TABLE events ALTER note TYPE text USING upper(note)");
+        assertThat(local.queryValue("SELECT note FROM low")).isEqualTo("A");
+    }
+
+    @Test
+    void likePartitionCopiesConstraintsOfItsTable() {
+        createPartitionedTable();
+        local.execute("CREATE TABLE copied (LIKE low INCLUDING ALL); INSERT INTO copied VALUES (2, 'a')");
+        local.expectError("INSERT INTO copied VALUES (2, 'b')", "23505");
+        local.expectError("INSERT INTO copied VALUES (3, '')", "23514");
+        local.execute("ALTER TABLE events ATTACH PARTITION copied FOR VALUES IN (2)");
+        assertThat(local.queryValue("SELECT count(*) FROM events")).isEqualTo("2");
+    }
+
+    private void createPartitionedTable() {
+        local.execute("""
+            CREATE TABLE events (dropped int, id int PRIMARY KEY, note text CHECK (note <> '')) PARTITION BY LIST (id);
+            ALTER TABLE events DROP COLUMN dropped;
+            CREATE INDEX ON events (note);
+            CREATE TABLE low PARTITION OF events FOR VALUES IN (1);
+            INSERT INTO events VALUES (1, 'a')""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TYPE mood RENAME VALUE 'sad' TO 'unhappy'",
+                "ALTER TYPE mood RENAME VALUE 'sad' TO 'unhappy'; ALTER TYPE mood ADD VALUE 'sad'",
+                "ALTER DOMAIN score ADD CHECK (VALUE > 0)",
+                "ALTER DOMAIN score SET NOT NULL"
+            })
+    void refusesRestoreAndCloneAfterIncompatibleTypeChange(String alterSql) {
+        String version = createAndDropTableWithUserTypes();
+        local.execute(alterSql);
+        local.expectError("RESTORE TABLE people TO VERSION AS OF " + version, "0A000");
+        local.expectError("CREATE TABLE copied CLONE people FOR VERSION AS OF " + version, "0A000");
+        local.execute(
+                "CREATE TABLE copied AS SELECT moods::text[], points::int FROM people FOR VERSION AS OF " + version);
+        assertThat(local.queryValue("SELECT moods::text FROM copied WHERE points = -1"))
+                .isEqualTo("{sad}");
+    }
+
+    @Test
+    void restoresAfterCompatibleTypeChanges() {
+        String version = createAndDropTableWithUserTypes();
+        local.execute("""
+            ALTER TYPE mood ADD VALUE 'neutral' BEFORE 'ok'; ALTER TYPE mood RENAME TO feeling;
+            ALTER DOMAIN score DROP CONSTRAINT maximum; ALTER DOMAIN amount SET DEFAULT 1; ALTER DOMAIN amount RENAME TO quantity""");
+        local.execute("RESTORE TABLE people TO VERSION AS OF " + version);
+        assertThat(local.queryValue("SELECT moods::text FROM people WHERE points = -1"))
+                .isEqualTo("{sad}");
+    }
+
+    /** Returns the last version at which the table exists. */
+    private String createAndDropTableWithUserTypes() {
+        local.execute("""
+            CREATE TYPE mood AS ENUM ('sad', 'ok');
+            CREATE DOMAIN amount AS int CHECK (VALUE <> 0);
+            CREATE DOMAIN score AS amount CONSTRAINT maximum CHECK (VALUE < 10);
+            CREATE TABLE people (moods mood[], points score);
+            INSERT INTO people VALUES ('{sad}', -1), (NULL, NULL)""");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("DROP TABLE people");
+        return version;
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid queries that get an error, or the wrong one, from the general executor. */
 class QueryKnownIssuesTest {
@@ -88,6 +91,32 @@ class QueryKnownIssuesTest {
         assertThat(queryValue("""
                 SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a % 2 = b % 2
                 WHERE EXISTS (SELECT FROM generate_series(1, 2) f WHERE f = a)""")).isEqualTo("1000000");
+    }
+
+    @Test
+    void truncatesNumericOfMoreThan38DigitsWithDiv() throws SQLException {
+        assertThat(queryValue("SELECT div(('1e' || n)::numeric + 0.5, 1) FROM generate_series(40, 40) n"))
+                .isEqualTo("1" + "0".repeat(40));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"round", "trunc", "ceil", "floor"})
+    @KnownIssue(failurePattern = "overflow|out of range")
+    void roundsNumericOfMoreThan38Digits(String functionName) throws SQLException {
+        assertThat(queryValue("SELECT %s(('1e' || n)::numeric) FROM generate_series(40, 40) n".formatted(functionName)))
+                .isEqualTo("1" + "0".repeat(40));
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "Expecting code to raise a throwable")
+    void refusesReplicationRoleToOrdinaryRole() throws SQLException {
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE ROLE analyst");
+            statement.execute("SET ROLE analyst");
+            assertThatThrownBy(() -> statement.execute("SET session_replication_role = replica"))
+                    .hasMessageContaining("permission denied");
+        }
     }
 
     private static String queryValue(String sql) throws SQLException {

@@ -2,18 +2,22 @@ package io.wharf.sql.binder;
 
 import static io.wharf.sql.command.Command.CloneTable.RESTORE_TAG;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ForeignKey;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -188,7 +192,36 @@ final class CloneBinder {
     private PastTable resolvePastTable(TableSyntax.PastTable syntax, String commandName) {
         PastTable table = context.getPastTables().resolveTable(syntax);
         new TablePolicies(context, table.definition()).requireAllRows(commandName);
+        checkUserTypes(table, commandName);
         return table;
+    }
+
+    /** Throws 0A000 if the rows of {@code source}, which are shared without validation, may violate the current definition of an enum or domain. */
+    private void checkUserTypes(PastTable source, String commandName) {
+        SchemaCatalog pastCatalog = context.getPastTables().getCatalog(source);
+        for (long id : ObjectReferences.listIds(source.definition())) {
+            if (pastCatalog.findRelation(id).orElse(null) instanceof TypeDefinition past
+                    && catalog.findRelation(id).orElse(null) instanceof TypeDefinition current
+                    && !acceptsPastValues(current, past)) {
+                throw new WharfException(
+                                SqlState.FEATURE_NOT_SUPPORTED,
+                                "%s is not supported because type \"%s\" has a new constraint or a renamed label since version %d"
+                                        .formatted(commandName, current.name(), source.version()))
+                        .withHint(
+                                "Copy the rows with INSERT ... SELECT with AS OF, and cast enum values through text.");
+            }
+        }
+    }
+
+    private static boolean acceptsPastValues(TypeDefinition current, TypeDefinition past) {
+        return current.labels().stream()
+                        .filter(past.labels()::contains)
+                        .toList()
+                        .equals(past.labels())
+                && Lists.transform(past.checks(), CheckConstraint::sql)
+                        .containsAll(Lists.transform(current.checks(), CheckConstraint::sql))
+                && (current.columns().stream().noneMatch(ColumnDefinition::notNull)
+                        || past.columns().stream().anyMatch(ColumnDefinition::notNull));
     }
 
     private TableDefinition resolveCurrentTable(TableSyntax.NamedTable syntax) {

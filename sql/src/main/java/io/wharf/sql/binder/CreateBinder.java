@@ -195,26 +195,36 @@ final class CreateBinder {
                     copy -> copy.withType(column.type(), column.domainId())
                             .withGeneration(copiesExpression ? column.generation() : null));
         }
-        Map<Integer, Integer> copiedIds = source.columns().stream()
-                .collect(Collectors.toMap(
-                        ColumnDefinition::id,
-                        column -> builder.getColumn(column.name()).id()));
+        Map<Integer, Integer> copiedIds = mapColumnIds(source, builder);
         if (like.withComments()) {
             source.comments()
                     .forEach((id, text) -> Optional.ofNullable(copiedIds.get(id))
                             .ifPresent(copiedId -> builder.setComment(copiedId, text)));
         }
         if (source instanceof TableDefinition table) {
-            copyConstraints(like, table, builder);
+            copyIdentities(like, table, builder);
+            // The constraints and indexes of a partition are stored in its partitioned table.
+            TableDefinition storageTable = catalog.getStorageTable(table);
+            copyConstraints(like, storageTable, builder);
             if (like.withIndexes()) {
-                table.indexes()
+                Map<Integer, Integer> idsByStorageId = mapColumnIds(storageTable, builder);
+                storageTable
+                        .indexes()
                         .forEach(index -> IndexBinder.addUnnamedIndex(
-                                catalog, builder, index.mapColumns(copiedIds::get, UnaryOperator.identity())));
+                                catalog, builder, index.mapColumns(idsByStorageId::get, UnaryOperator.identity())));
             }
         }
     }
 
-    private void copyConstraints(SchemaSyntax.LikeElement like, TableDefinition table, TableBuilder builder) {
+    /** Maps each column id of {@code source} to the id of the column of {@code builder} that has the same name. */
+    private static Map<Integer, Integer> mapColumnIds(RelationDefinition source, TableBuilder builder) {
+        return source.columns().stream()
+                .collect(Collectors.toMap(
+                        ColumnDefinition::id,
+                        column -> builder.getColumn(column.name()).id()));
+    }
+
+    private void copyIdentities(SchemaSyntax.LikeElement like, TableDefinition table, TableBuilder builder) {
         for (ColumnDefinition column : table.columns()) {
             table.findIdentity(column).ifPresent(identity -> {
                 if (identity.kind() == Identity.Kind.SERIAL && like.withDefaults()) {
@@ -226,6 +236,9 @@ final class CreateBinder {
                 }
             });
         }
+    }
+
+    private void copyConstraints(SchemaSyntax.LikeElement like, TableDefinition table, TableBuilder builder) {
         if (like.withChecks()) {
             table.checks().forEach(builder::copyCheck);
         }

@@ -46,6 +46,10 @@ final class TypeChanges {
     }
 
     void changeType(TableBuilder builder, SchemaSyntax.SetType action) {
+        if (table.isPartition()) {
+            throw WharfException.createUnsupported("altering the columns of a partition")
+                    .withHint("Alter the partitioned table.");
+        }
         ColumnDefinition original = new TableBuilder(context, table).getColumn(action.columnName());
         ColumnDefinition column = builder.getColumn(action.columnName());
         if (column.id() != original.id() || !column.type().equals(original.type())) {
