@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
  *
  * @param parameters an unnamed one has an empty name
  * @param results the columns of RETURNS TABLE, or else one without a name
+ * @param searchPath the permanent schemas of the creator's search path
  */
 public record FunctionDefinition(
         long id,
@@ -22,6 +23,7 @@ public record FunctionDefinition(
         List<ColumnDefinition> results,
         Set<Attribute> attributes,
         String bodySql,
+        List<String> searchPath,
         Map<Integer, String> comments)
         implements UserObject {
     public enum Attribute {
@@ -30,7 +32,9 @@ public record FunctionDefinition(
         IMMUTABLE,
         STABLE,
         PARALLEL_SAFE,
-        PARALLEL_RESTRICTED
+        PARALLEL_RESTRICTED,
+        /** The body was written with RETURN or BEGIN ATOMIC. */
+        STANDARD_BODY
     }
 
     public static ImmutableListMultimap<String, FunctionDefinition> indexFunctions(SchemaCatalog catalog) {
@@ -58,12 +62,13 @@ public record FunctionDefinition(
     @Override
     public FunctionDefinition withComments(Map<Integer, String> newComments) {
         return new FunctionDefinition(
-                id, schemaName, functionName, parameters, results, attributes, bodySql, newComments);
+                id, schemaName, functionName, parameters, results, attributes, bodySql, searchPath, newComments);
     }
 
     /** {@code newName} has no parameter types. */
     @Override
     public FunctionDefinition withName(String newSchemaName, String newName) {
-        return new FunctionDefinition(id, newSchemaName, newName, parameters, results, attributes, bodySql, comments);
+        return new FunctionDefinition(
+                id, newSchemaName, newName, parameters, results, attributes, bodySql, searchPath, comments);
     }
 }

@@ -38,6 +38,29 @@ class RowSecurityTest extends AccessTestBase {
     }
 
     @Test
+    void sessionCannotReplaceWhatAPolicyFunctionNames() {
+        local.execute(expandNames("""
+        CREATE TABLE members AS SELECT ':first'::text tenant; GRANT SELECT ON members TO PUBLIC; CREATE SCHEMA own AUTHORIZATION :first;
+        CREATE FUNCTION read_tenant() RETURNS text LANGUAGE sql STABLE AS 'SELECT tenant FROM members';
+        CREATE FUNCTION get_tenant() RETURNS text LANGUAGE sql STABLE AS 'SELECT read_tenant()';
+        CREATE FUNCTION count_members() RETURNS bigint LANGUAGE sql STABLE RETURN (SELECT count(*) FROM members);
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (tenant = get_tenant())"""));
+        first.execute(expandNames("""
+        CREATE TEMP TABLE members AS SELECT ':second'::text tenant FROM generate_series(1, 2);
+        CREATE FUNCTION own.read_tenant() RETURNS text LANGUAGE sql STABLE RETURN ':second'; SET search_path = own, public"""));
+        assertThat(first.queryValue("SELECT read_tenant()")).isEqualTo(expandNames(":second"));
+        assertThat(first.queryValue("SELECT public.read_tenant()")).isEqualTo(expandNames(":second"));
+        assertThat(first.queryValue("SELECT count_members()")).isEqualTo("1");
+        assertThat(first.queryValue("SELECT max(body) FROM notes")).isEqualTo("7");
+        assertThat(first.queryValue("WITH members AS (TABLE members) SELECT max(body) FROM notes"))
+                .isEqualTo("7");
+        first.execute("UPDATE notes SET amount = 0");
+        assertThat(local.queryValue("SELECT sum(amount) FROM notes")).isEqualTo("30000");
+        assertThatThrownBy(() -> first.execute(expandNames("INSERT INTO notes VALUES (0, ':second', '', 0)")))
+                .hasMessageContaining("row-level security");
+    }
+
+    @Test
     void preparedStatementFollowsMembershipsAndAttributes() {
         enablePolicy();
         local.execute(expandNames("CREATE ROLE :third"));

@@ -247,6 +247,19 @@ class SubscriptionTest {
     }
 
     @Test
+    void changesRowsWithEnums() throws Exception {
+        executeOnBoth("""
+                CREATE SCHEMA "Other"; CREATE TYPE "Other".state AS ENUM ('new', 'paid');
+                CREATE TABLE orders (id int PRIMARY KEY, state "Other".state, history "Other".state[])""");
+        TestCluster.executeSql(source, "INSERT INTO orders VALUES (1, 'new', '{}'), (2, 'new', NULL)");
+        createSubscription("TABLE orders");
+        awaitSameRows("TABLE orders");
+        TestCluster.executeSql(
+                source, "UPDATE orders SET state = 'paid', history = '{new}'; DELETE FROM orders WHERE id = 2");
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
     void appliesCascadesOnlyAsThePublisherSendsThem() throws Exception {
         executeOnBoth(
                 "CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");

@@ -81,6 +81,17 @@ final class LocalSession implements SessionClient, AutoCloseable {
                 .toList();
     }
 
+    /** Returns a name of {@code type} that resolves in this session, whose search path has no user's schema. */
+    String formatType(SqlType type) {
+        return type.getEnumId() == 0
+                ? type.toString()
+                : String.valueOf(executeSql(
+                                "SELECT format_type($1::bigint::oid, NULL)",
+                                Integer.toUnsignedLong(type.getClientOid()))
+                        .getFirst()
+                        .getFirst());
+    }
+
     /** Returns the columns whose rows in pg_attribute meet {@code condition}, as of the first call. */
     List<String> listColumnNames(TableName table, String condition) {
         return columnNamesByQuery.computeIfAbsent(

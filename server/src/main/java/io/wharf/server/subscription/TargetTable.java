@@ -41,7 +41,7 @@ final class TargetTable {
         /** Returns the expression for the elements of {@code values}. */
         String addArray(SqlType type, List<?> values) {
             arrays.add(values);
-            parameters.add("$%d::%s[]".formatted(arrays.size(), type));
+            parameters.add("$%d::%s[]".formatted(arrays.size(), session.formatType(type)));
             return "s.c" + arrays.size();
         }
 
@@ -50,7 +50,9 @@ final class TargetTable {
             List<@Nullable Object> values = new ArrayList<>(rows.size());
             rows.forEach(row ->
                     values.add(type.elementType() == null ? parseValue(row, index) : normalizeValue(row, index)));
-            return type.elementType() == null ? addArray(type, values) : addArray(SqlType.TEXT, values) + "::" + type;
+            return type.elementType() == null
+                    ? addArray(type, values)
+                    : addArray(SqlType.TEXT, values) + "::" + session.formatType(type);
         }
 
         String matchKeys(List<Integer> keyIndexes, List<List<@Nullable String>> rows) {

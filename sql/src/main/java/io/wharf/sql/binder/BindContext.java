@@ -73,6 +73,7 @@ final class BindContext {
     private long remainingNodeCount;
     private int depth;
     private final List<FunctionDefinition> expandedFunctions = new ArrayList<>(0);
+    private @Nullable List<String> bodySearchPath;
     private final List<Long> volatileReadTableIds = new ArrayList<>(0);
     private boolean mayLackRows;
     private int nationalLiteralCount;
@@ -398,7 +399,7 @@ final class BindContext {
         }
     }
 
-    /** Runs {@code binder} on the body of {@code function}, which means what it would in the text of the caller's statement. */
+    /** Runs {@code binder} on the body of {@code function}, with the creator's search path unless the statement's own text calls a body in a string. So a session cannot change what a policy or view means. */
     <T> T bindFunctionBody(FunctionDefinition function, Supplier<T> binder) {
         if (expandedFunctions.contains(function)) {
             throw WharfException.createUnsupported("the recursive function " + function.functionName());
@@ -406,6 +407,13 @@ final class BindContext {
         String statementSource = source;
         boolean wasRecording = zonedLiterals.isRecording();
         int scanCount = scannedTableIds.size();
+        List<String> callerSearchPath = bodySearchPath;
+        if (callerSearchPath != null
+                || isInStoredText()
+                || environment.searchPath().isEmpty()
+                || function.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY)) {
+            bodySearchPath = function.searchPath();
+        }
         source = function.bodySql();
         zonedLiterals.setRecording(false);
         expandedFunctions.add(function);
@@ -413,6 +421,7 @@ final class BindContext {
             return relations.bindAsInvoker(() -> columnUses.bindSeparateText(binder));
         } finally {
             expandedFunctions.removeLast();
+            bodySearchPath = callerSearchPath;
             zonedLiterals.setRecording(wasRecording);
             source = statementSource;
             if (Collections.disjoint(
@@ -437,13 +446,11 @@ final class BindContext {
 
     /** Stored text names types and functions only by their ids. */
     UserObjectNames getObjectNames() {
-        return new UserObjectNames(
-                environment.catalog(),
-                isInStoredText()
-                        ? List.of()
-                        : environment.searchPath().isEmpty() && isInFunction()
-                                ? List.of(expandedFunctions.getLast().schemaName())
-                                : environment.searchPath());
+        return new UserObjectNames(environment.catalog(), isInStoredText() ? List.of() : getSearchPath());
+    }
+
+    List<String> getSearchPath() {
+        return bodySearchPath == null ? environment.searchPath() : bodySearchPath;
     }
 
     /** Returns the mutable list for {@link BoundStatement#definitionPlans}. */

@@ -284,7 +284,7 @@ final class CatalogCalls {
     private Optional<Long> findClassOid(QualifiedName name) {
         ObjectIdentifiers oids = new ObjectIdentifiers(context.getEnvironment().catalog());
         String schemaName = context.getRelations().findSchemaName(name);
-        List<String> schemaNames = schemaName == null ? context.getEnvironment().searchPath() : List.of(schemaName);
+        List<String> schemaNames = schemaName == null ? context.getSearchPath() : List.of(schemaName);
         return context.getRelations()
                 .findRelation(name)
                 .filter(relation -> !(relation instanceof SequenceDefinition))
@@ -312,9 +312,7 @@ final class CatalogCalls {
         } else if (literal != null && typeName.equals("regtype")) {
             return new Expression.Constant(
                     SqlType.OID,
-                    new UserObjectNames(
-                                    context.getEnvironment().catalog(),
-                                    context.getEnvironment().searchPath())
+                    new UserObjectNames(context.getEnvironment().catalog(), context.getSearchPath())
                             .findTypeOid(literal)
                             .orElseGet(() -> TypeNameFunctions.parseTypeOid(literal)));
         } else if (literal != null && typeName.equals("regproc")) {

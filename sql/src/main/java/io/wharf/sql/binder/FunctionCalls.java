@@ -230,7 +230,7 @@ final class FunctionCalls {
                 .orElse(rows);
     }
 
-    /** Binds the query of {@code function}, with the caller's search path and privileges. */
+    /** Binds the query of {@code function}, with the caller's privileges. */
     static BoundQuery bindBody(BindContext context, FunctionDefinition function, List<Expression> arguments) {
         List<Field> fields = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {

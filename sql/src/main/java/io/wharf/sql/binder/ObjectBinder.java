@@ -352,6 +352,7 @@ final class ObjectBinder {
                 defineParameters(create.results()),
                 create.attributes(),
                 create.bodySql(),
+                listBodySchemas(schemaName),
                 replaced == null ? Map.of() : replaced.comments());
         validateBody(function);
         if (replaced == null) {
@@ -370,6 +371,14 @@ final class ObjectBinder {
             }
         });
         return createCommand("CREATE FUNCTION", new SchemaChange.AlterRelation(function));
+    }
+
+    /** Leaves out the schemas that a caller could supply. A dump is restored with an empty search path. */
+    private List<String> listBodySchemas(String functionSchemaName) {
+        List<String> schemaNames = context.getSearchPath().stream()
+                .filter(name -> catalog.getSchemaNames().contains(name) && !SystemCatalog.isTemporarySchema(name))
+                .toList();
+        return schemaNames.isEmpty() ? List.of(functionSchemaName, "public") : schemaNames;
     }
 
     private static String describeResult(FunctionDefinition function) {

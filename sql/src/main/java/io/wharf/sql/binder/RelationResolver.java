@@ -240,7 +240,7 @@ final class RelationResolver {
                         catalog,
                         context.isInStoredText()
                                 ? List.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA)
-                                : environment.searchPath(),
+                                : context.getSearchPath(),
                         name.getLastPart());
     }
 
@@ -248,7 +248,7 @@ final class RelationResolver {
     Optional<RelationDefinition> findRelationOrSequence(QualifiedName name) {
         String schemaName = findSchemaName(name);
         return RelationIndex.of(environment.catalog())
-                .findByName(schemaName == null ? environment.searchPath() : List.of(schemaName), name.getLastPart());
+                .findByName(schemaName == null ? context.getSearchPath() : List.of(schemaName), name.getLastPart());
     }
 
     /** Finds the target of a statement on a relation of {@code kind}. A table or view takes precedence over an implicit sequence. */

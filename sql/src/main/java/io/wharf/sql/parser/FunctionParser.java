@@ -80,8 +80,10 @@ final class FunctionParser {
         } else if (tokens.accept("as")) {
             bodySql = tokens.expectKind(TokenKind.STRING).text();
         } else if (tokens.accept("return")) {
+            attributes.add(Attribute.STANDARD_BODY);
             bodySql = "SELECT " + parseExpression().sql();
         } else if (tokens.accept("begin", "atomic")) {
+            attributes.add(Attribute.STANDARD_BODY);
             bodySql = tokens.accept("return") ? "SELECT " + parseExpression().sql() : parseQueryText();
             if (!tokens.accept(";", "end")) {
                 throw tokens.createUnsupported("a function with several statements");

@@ -28,7 +28,8 @@ final class UserObjectEncoding {
                                 .map(FunctionDefinition.Attribute::name)
                                 .sorted()
                                 .toList())
-                        .setBodySql(function.bodySql());
+                        .setBodySql(function.bodySql())
+                        .addAllSearchPath(function.searchPath());
         }
     }
 
@@ -61,6 +62,7 @@ final class UserObjectEncoding {
                         .map(FunctionDefinition.Attribute::valueOf)
                         .collect(Collectors.toUnmodifiableSet()),
                 function.getBodySql(),
+                List.copyOf(function.getSearchPathList()),
                 comments);
     }
 }
