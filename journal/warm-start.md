@@ -42,3 +42,17 @@ of both nodes after 2 s. No answer was wrong.
   the latencies did not show. It would add a training run to each build.
 - **Wrong guess: more compiler threads, or no speculation, would end the stall.** Neither showed a gain, and neither is adopted.
 - **The target of 200 ms from the first second is missed.** In the dumps, most of the dashboards' blocked sessions wait for the first load of columns, of a table that their node has never read.
+
+## At 16x
+
+The baseline profile on 5 million rows, with phases of 25, 5 and 10 s, on a 32-core machine that ran nothing else. Three alternating runs; the host was contended
+during the first pairs. The commits differ in more than the warm-up, so the gain is not its own. No request failed, and no answer was wrong.
+
+| | e493ee98 | 37da3b7c |
+|---|---|---|
+| Ingest p99 in the first 10 s, s | 13.7, 7.3, 7.2 | 5.3, 2.2, 2.4 |
+| Ingest p99 from the start of the MERGE, ms | 11,141; 48; 77 | 52, 46, 38 |
+| Dashboard p99 from the start of the MERGE, ms | 8,356; 3,260; 721 | 5,374; 1,655; 167 |
+| MERGE, s | 3.6, 2.8, 2.9 | 1.5, 1.6, 1.5 |
+
+The dashboards node is the bottleneck, at 7.5 to 7.9 of its 8 cores; ingest uses 3.2. A row costs 4.0 µs in ingest, 1.2 in maintenance and 2.0 in storage, followers excluded.

@@ -52,7 +52,7 @@ class SessionSchedulerTest {
                 session.finishRequest(false);
             });
         }
-        assertThat(Duration.ofNanos(refusalNanos.join() - startNanos)).isGreaterThan(OverloadDetector.LOAD_ONSET);
+        assertThat(Duration.ofNanos(refusalNanos.join() - startNanos)).isGreaterThan(Duration.ofMillis(500));
     }
 
     @Test

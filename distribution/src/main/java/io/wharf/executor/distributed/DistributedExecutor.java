@@ -47,6 +47,7 @@ public final class DistributedExecutor implements QueryExecutor {
     private final ScanSettings settings;
     private final Semaphore permits = new Semaphore(MAX_DISTRIBUTED_QUERY_COUNT);
     private final LongAdder fallbackCount = new LongAdder();
+    private final LongAdder failedPeerCount = new LongAdder();
 
     /** {@code peerSupplier} returns, without I/O, the other running nodes of the group. */
     public DistributedExecutor(
@@ -64,6 +65,11 @@ public final class DistributedExecutor implements QueryExecutor {
     /** Returns the number of queries that ran on one node after a stage had failed. */
     public long getFallbackCount() {
         return fallbackCount.sum();
+    }
+
+    /** Returns how often other nodes have repeated the tasks of a peer. */
+    long getFailedPeerCount() {
+        return failedPeerCount.sum();
     }
 
     @Override
@@ -139,17 +145,16 @@ public final class DistributedExecutor implements QueryExecutor {
         FragmentSizes sizes = new FragmentSizes(peers.size() + 1, settings.minRowCount());
         QueryTaskClient client = new QueryTaskClient(localWorker, peers, transport, settings, context);
         try {
-            QueryCoordinator coordinator = new QueryCoordinator(
-                    client,
-                    new TaskScheduler(peers, settings, context.cancellation()),
-                    settings,
-                    sizes,
-                    countLargestTableRows(plan, context));
+            TaskScheduler scheduler = new TaskScheduler(peers, settings, context.cancellation());
+            QueryCoordinator coordinator =
+                    new QueryCoordinator(client, scheduler, settings, sizes, countLargestTableRows(plan, context));
             return PlanFragmenter.fragmentPlan(plan, context, sizes, coordinator::fillExchange)
                     .map(stage -> {
                         StageTask task = new StageTask(stage.tables(), 0, 1, settings.nodeId());
                         List<TaskInput> inputs = coordinator.collectInputs(stage, task);
                         client.releaseOutputs(inputs);
+                        failedPeerCount.add(
+                                peers.size() + 1L - scheduler.getNodeIds().size());
                         observer.accept(coordinator, stage);
                         ExecutionContext lastContext = new TaskInputs(
                                         inputs, localWorker.getExchanges(), context.cancellation())

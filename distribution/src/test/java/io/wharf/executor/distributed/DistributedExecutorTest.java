@@ -110,6 +110,7 @@ class DistributedExecutorTest {
             splitCount += hasRunSplit() ? 1 : 0;
         }
         assertThat(splitCount).isGreaterThan(queryCount / 2);
+        assertThat(coordinator.get().getFailedPeerCount()).isZero();
         assertThat(coordinator.get().getFallbackCount()).isZero();
     }
 
@@ -152,6 +153,7 @@ class DistributedExecutorTest {
     void splitsQuery(String sql) {
         addHealthyWorkers(3);
         compareResults(sql);
+        assertThat(coordinator.get().getFailedPeerCount()).isZero();
         assertThat(hasRunSplit()).isTrue();
     }
 
