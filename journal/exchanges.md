@@ -66,3 +66,16 @@ halfway made the join take 1.9, 1.6 and 1.6 times as long, against a goal of 1.5
 With `distributed_scan_rows = 1` on three nodes, 34 differential scripts and three grammars differed from PostgreSQL once, in the last digits of `regr_slope` and `corr`.
 `DistributedDifferentialTest` runs a subset by default, and `-Dwharf.differential.scripts` selects others. At a threshold of 1 million rows, 102 of the 103 TPC-DS statements
 at scale 1 returned the rows of one node; Q4 exceeded that run's timeout of 10 s.
+
+## The fixed cost of a task
+
+Simple scans had become 40 to 50% slower than with one part for each node. On four nodes and 24 million rows, on a busy machine, the number of tasks alternated on one cluster.
+CPU milliseconds of all nodes for one query, in the last two of three rounds:
+
+| Tasks for each node | Sum, 7 groups | Star join | Filtered large join |
+|---|---|---|---|
+| 4 | 1,180; 1,230 | 1,820; 1,956 | 3,253; 3,023 |
+| 1 | 730; 580 | 1,450; 1,423 | 2,386; 1,820 |
+
+So a task costs about 45 ms. A stage that reads no partitions, and writes none or only aggregated ones, now gets further tasks only of 4 million rows.
+A first rule, which excluded every hashed output, changed nothing: partial aggregates are hashed too. Its latency on a quiet machine is not measured again.

@@ -140,7 +140,7 @@ final class QueryCoordinator {
         long startNanos = System.nanoTime();
         StageRun run = runsByExchangeId.computeIfAbsent(
                 exchange.id(),
-                _ -> new StageRun(exchange, createDivider().divideStage(stage, this::listResults), new TreeMap<>()));
+                _ -> new StageRun(exchange, createDivider().divideStage(exchange, this::listResults), new TreeMap<>()));
         List<Integer> taskIndexes = IntStream.range(0, run.tasks.size())
                 .filter(index -> !run.resultsByTaskIndex.containsKey(index))
                 .boxed()

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.wharf.executor.fragment.Exchange;
 import io.wharf.executor.fragment.Stage;
 import io.wharf.executor.proto.OutputSlice;
+import io.wharf.sql.plan.Plan;
 import io.wharf.table.Segment;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +22,9 @@ record StageDivider(List<String> nodeIds, int slotCount, long minTaskRowCount) {
     /** A node gets several tasks only if each has this many rows of its own for each row that all tasks read. */
     private static final int ROWS_PER_REPEATED_ROW = 8;
 
+    /** The fixed cost of a task equals a scan of about 2 million rows, so a stage that partitions only aggregated rows, or none, has larger tasks. */
+    private static final int SCAN_TASK_SIZE_FACTOR = 8;
+
     private static final int MAX_TASK_COUNT = 1024;
 
     /** Keeps a stage of few rows at one task for each node, however low {@code minTaskRowCount} is configured. */
@@ -32,15 +36,19 @@ record StageDivider(List<String> nodeIds, int slotCount, long minTaskRowCount) {
     }
 
     /** Returns at least one task. {@code results} returns those of the tasks that wrote an exchange. */
-    List<StageTask> divideStage(Stage stage, Function<Exchange, List<StageTask.Result>> results) {
+    List<StageTask> divideStage(Exchange output, Function<Exchange, List<StageTask.Result>> results) {
+        Stage stage = output.producer();
         StageTask whole = new StageTask(stage.tables(), 0, 1, nodeIds.getFirst());
         long dividedRowCount = countRows(stage, whole, true, results);
         if (dividedRowCount == 0) {
             return List.of(whole);
         }
+        boolean isScan = (!output.isHashed()
+                        || PlanFragments.listNodes(stage.plan()).stream().anyMatch(Plan.Aggregate.class::isInstance))
+                && stage.exchanges().stream().noneMatch(input -> input.isDivided());
         long taskRowCount = Longs.max(
                 MIN_ADDITIONAL_TASK_ROW_COUNT,
-                2 * minTaskRowCount,
+                (isScan ? SCAN_TASK_SIZE_FACTOR : 2) * minTaskRowCount,
                 ROWS_PER_REPEATED_ROW * countRows(stage, whole, false, results));
         int maxTasksPerNode = countMaxTasksPerNode(dividedRowCount);
         int tasksPerNode = Math.clamp(dividedRowCount / taskRowCount / nodeIds.size(), 1, maxTasksPerNode);
