@@ -113,3 +113,6 @@ of 200 ms, and its p99 reached 300 ms in single seconds of the overload. In all 
 
 - The wait for a core before a request is read does not count towards `statement_timeout`, and parsing, binding and execution
   each get the whole timeout.
+
+The first rule for refusals on arrival counted all waiting continuations, the refused requests among them. Those pass the queue and so never lower the last delay:
+after the backlog had drained, a few hundred closing connections still caused the refusal of a lone query. It now counts only new requests in the queue.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -49,6 +50,9 @@ public final class SessionScheduler {
 
     /** How long the latest new request that passed through the queue has waited. */
     private volatile long lastDelayNanos;
+
+/** Excludes the requests that are refused on arrival, which would otherwise cause each other's refusal. */
+private final LongAdder waitingNewRequestCount = new LongAdder();
 
     /** Confined to the monitor thread. */
     private long lastMonitorNanos = System.nanoTime();
@@ -94,10 +98,10 @@ public final class SessionScheduler {
         return limits;
     }
 
-    void submitNewRequest(Runnable continuation, long arrivalNanos) {
+    void submitNewRequest(Runnable continuation, long arrivalNanos) { waitingNewRequestCount.increment();
         fastPool.submitContinuation(
                 () -> {
-                    lastDelayNanos = System.nanoTime() - arrivalNanos;
+                    waitingNewRequestCount.decrement(); lastDelayNanos = System.nanoTime() - arrivalNanos;
                     continuation.run();
                 },
                 arrivalNanos + NEW_REQUEST_OFFSET_NANOS);
@@ -106,7 +110,7 @@ public final class SessionScheduler {
     /** Returns whether the backlog that started an overload still waits, so that a new request would be refused behind it. */
     boolean refusesOnArrival() {
         return lastDelayNanos > limits.overloadDelay().toNanos()
-                && fastPool.getWaitingCount() > limits.guaranteedWaitingCount()
+                && waitingNewRequestCount.sum() > limits.guaranteedWaitingCount()
                 && fastDetector.isOverloaded();
     }
 
