@@ -56,3 +56,16 @@ during the first pairs. The commits differ in more than the warm-up, so the gain
 | MERGE, s | 3.6, 2.8, 2.9 | 1.5, 1.6, 1.5 |
 
 The dashboards node is the bottleneck, at 7.5 to 7.9 of its 8 cores; ingest uses 3.2. A row costs 4.0 µs in ingest, 1.2 in maintenance and 2.0 in storage, followers excluded.
+
+The realistic profile at 6x on 10 million rows, measured in the same way, shows a possible regression of the dashboards. Its cause is not known.
+
+| | e493ee98 | c5c407cd |
+|---|---|---|
+| Time that the cores waited for the host, s | 61, 86, 99 | 588, 13, 168 |
+| Ingest p99 in the first 10 s, s | 10.4, 10.4, 10.2 | 14.2, 4.1, 4.6 |
+| Ingest p99 from the start of the MERGE, ms | 4,129; 91; 109 | 13,894; 120; 3,375 |
+| Dashboard p99 from the start of the MERGE, ms | 438, 112, 161 | 6,717; 291; 528 |
+| Answers of about 600,000 that the checker rejected | 5, 0, 0 | 15, 0, 53 |
+
+Answers were rejected only while ingest was seconds behind. The six messages that were kept say that too many commits had no known order for a complete search,
+so those answers are neither shown to be right nor wrong. Every reconciliation was exact.

@@ -51,8 +51,8 @@ public final class SessionScheduler {
     /** How long the latest new request that passed through the queue has waited. */
     private volatile long lastDelayNanos;
 
-/** Excludes the requests that are refused on arrival, which would otherwise cause each other's refusal. */
-private final LongAdder waitingNewRequestCount = new LongAdder();
+    /** Excludes the requests that are refused on arrival, which would otherwise cause each other's refusal. */
+    private final LongAdder waitingNewRequestCount = new LongAdder();
 
     /** Confined to the monitor thread. */
     private long lastMonitorNanos = System.nanoTime();
@@ -98,10 +98,12 @@ private final LongAdder waitingNewRequestCount = new LongAdder();
         return limits;
     }
 
-    void submitNewRequest(Runnable continuation, long arrivalNanos) { waitingNewRequestCount.increment();
+    void submitNewRequest(Runnable continuation, long arrivalNanos) {
+        waitingNewRequestCount.increment();
         fastPool.submitContinuation(
                 () -> {
-                    waitingNewRequestCount.decrement(); lastDelayNanos = System.nanoTime() - arrivalNanos;
+                    waitingNewRequestCount.decrement();
+                    lastDelayNanos = System.nanoTime() - arrivalNanos;
                     continuation.run();
                 },
                 arrivalNanos + NEW_REQUEST_OFFSET_NANOS);
