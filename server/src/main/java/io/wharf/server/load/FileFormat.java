@@ -1,6 +1,5 @@
 package io.wharf.server.load;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.wharf.server.UsageException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -45,7 +44,7 @@ enum FileFormat {
                     .get());
         }
         if (signature.startsWith("(\265/\375")) {
-            return new BufferedInputStream(new ZstdInputStreamNoFinalizer(input));
+            return new BufferedInputStream(new ZstdFrameStream(input));
         }
         return signature.startsWith("BZh") && signature.startsWith("1AY&SY", 4)
                 ? new BufferedInputStream(new BZip2CompressorInputStream(input, true))
