@@ -62,3 +62,17 @@ that prunes every recent window.
 - Late rows widen the lower bound of every page, so bounds then prune only the pages before a range.
 - A row costs at least a block of 16 KiB for each column, so shorter pages alone cannot gain much more.
 - A table with random keys still stores both the key indexes of its files and runs.
+
+## The main job on 40 million rows
+
+One run each at c5c407cd, with the cluster on 24 cores and the client on 8, and `--warmup-seconds 25 --before-seconds 5 --after-seconds 10 --other-databases 3`.
+Latencies are p99 in ms from the start of the MERGE. All three miss their targets. Every reconciliation was exact.
+
+| Workload | Ingest | Dashboards | Failed requests | Rejected answers |
+|---|---|---|---|---|
+| `--profile large --rows 40000000`, `cache_mb = 40`, `column_cache_mb = 56` | 5,210 | 22,413 | 18,439 | **73** of 118,173 |
+| `--profile wide --rows 2000000 --merge-rows 100000`, on a contended host | 8,258 | 34 | 1,478 | 0 |
+| `--rows 5000000 --statements 5000 --query-factor 10` | 31 | 24,117 | 509,772 | 0 |
+
+The three printed rejections say "no snapshot that is recent enough has this answer". Their cause is not known. An overloaded run on 8 million rows
+rejected none of 37,263. The checker indexes only the newest 20 million rows by customer, which is one difference between the runs.
