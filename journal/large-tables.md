@@ -74,5 +74,6 @@ Latencies are p99 in ms from the start of the MERGE. All three miss their target
 | `--profile wide --rows 2000000 --merge-rows 100000`, on a contended host | 8,258 | 34 | 1,478 | 0 |
 | `--rows 5000000 --statements 5000 --query-factor 10` | 31 | 24,117 | 509,772 | 0 |
 
-The three printed rejections say "no snapshot that is recent enough has this answer". Their cause is not known. An overloaded run on 8 million rows
-rejected none of 37,263. The checker indexes only the newest 20 million rows by customer, which is one difference between the runs.
+The three printed rejections say "no snapshot that is recent enough has this answer". The first guess, stale reads under overload, was wrong.
+A repetition at 0.7x rejected 14 of 57,068, and the printed ones asked for a customer's rows of the oldest day that the checker indexes. That index dropped all but the newest
+20 million rows as ingest advanced, while the queries kept their first range. It now retains what they can reach, and the same run rejected none of 66,559.

@@ -178,7 +178,7 @@ public final class TableModel {
                 ? dataset.getWallClock()
                         .findPosition(WallClock.getCurrentMicros() - TimeUnit.MICROSECONDS.convert(RETENTION_PERIOD))
                 : end - RETAINED_ROW_COUNT;
-        customerIndex.addRows(indexedEnd, end, Math.min(retainedStart, end - MAX_INDEXED_HISTORY_ROWS));
+        customerIndex.addRows(indexedEnd, end, Math.min(retainedStart, end - RETAINED_ROW_COUNT));
         if (dataset.isRealistic()) {
             carrierIndex.addRows(indexedEnd, end, retainedStart);
         }
