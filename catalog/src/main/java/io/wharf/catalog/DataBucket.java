@@ -18,6 +18,8 @@ public final class DataBucket {
     private static final String ATTACHMENT_KEY = "catalog/data-bucket";
     private static final String READER_PREFIX = "catalog/data-bucket-readers/";
     private static final String CLAIM_KEY = "claim";
+private static final String CATALOG_GENERATION_KEY = "catalog/data-bucket-generation";
+private static final String BUCKET_GENERATION_KEY = "generation";
 
     /**
      * A process's access to the bucket.
@@ -33,7 +35,12 @@ public final class DataBucket {
 
     private record Claim(List<String> storageAddresses) {}
 
-    private record Reader(int processToken, String location) {}
+    /** Rises first in the catalog and then in the bucket, so only an outdated copy of the catalog has a lower one than the bucket. */
+private record Generation(long number) {
+ static final Generation INITIAL = new Generation(0);
+}
+
+private record Reader(int processToken, String location) {}
 
     private final Catalog catalog;
     private final JsonObjects catalogObjects;
@@ -57,7 +64,8 @@ public final class DataBucket {
         return findAttachment().map(attached -> {
             Connection configured = getConnection();
             if (!verified) {
-                verifyClaim(configured, attached);
+                checkGeneration(configured);
+verifyClaim(configured, attached);
                 verified = true;
             }
             return configured.store();
@@ -106,8 +114,35 @@ public final class DataBucket {
         findAttachment().ifPresent(attached -> {
             var _ = readClaim(getConnection(), attached);
             writeClaim(getConnection());
-        });
-    }
+raiseGeneration(getConnection(), readBucketGeneration(getConnection()));
+}); }
+
+/** Outdates all existing copies of the storage disks. Throws 55000, as does each later use of the bucket, if this is such a copy. */
+public void advanceGeneration() {
+ if (findStore().isPresent()) {
+  checkGeneration(getConnection());
+  raiseGeneration(getConnection(), 0);
+ }
+}
+
+private void raiseGeneration(Connection configured, long minNumber) {
+ Generation generation = catalogObjects.updateValue(CATALOG_GENERATION_KEY, Generation.class, Generation.INITIAL, stored -> new Generation(Math.max(stored.number(), minNumber) + 1));
+ new JsonObjects(configured.store()).writeValue(BUCKET_GENERATION_KEY, generation);
+}
+
+private void checkGeneration(Connection configured) {
+ long bucketNumber = readBucketGeneration(configured);
+ long catalogNumber = catalogObjects.readValue(CATALOG_GENERATION_KEY, Generation.class).orElse(Generation.INITIAL).number();
+ if (catalogNumber < bucketNumber) {
+  verified = false;
+  throw createStateError("%s has generation %d, but the storage disks have %d, so they are an outdated copy and must not share it. %s".formatted(configured.location(), bucketNumber, catalogNumber,
+   attachment.isPresent() ? "If the original no longer runs, run wharf cluster claim-bucket, and then wharf verify" : "Choose another storage.data_s3.key_prefix"));
+ }
+}
+
+private static long readBucketGeneration(Connection configured) {
+ return new JsonObjects(configured.store()).readValue(BUCKET_GENERATION_KEY, Generation.class).orElse(Generation.INITIAL).number();
+}
 
     private Optional<Attachment> findAttachment() {
         Optional<Attachment> known = attachment;
@@ -131,8 +166,7 @@ public final class DataBucket {
     /** Of concurrent calls with different buckets, only the winner's keeps its claim. */
     private void writeAttachment(Connection configured) {
         configured.probe().run();
-        checkNoForeignClaim(configured);
-        writeClaim(configured);
+        checkNoForeignClaim(configured); checkGeneration(configured); writeClaim(configured);
         Attachment absent = new Attachment("");
         Attachment proposed = new Attachment(configured.location());
         if (!catalogObjects
@@ -140,7 +174,7 @@ public final class DataBucket {
                         ATTACHMENT_KEY, Attachment.class, absent, stored -> stored.equals(absent) ? proposed : stored)
                 .equals(proposed)) {
             configured.store().deleteObject(CLAIM_KEY);
-        }
+        } else { raiseGeneration(configured, 0); }
     }
 
     /** A copy of the storage disks from before the attachment has the same cluster id, and therefore the same keys in the bucket. */

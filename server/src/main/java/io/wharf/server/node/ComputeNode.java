@@ -176,7 +176,10 @@ public record ComputeNode(
             return CommitService.startCold(address, environment);
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
-        commits.setPrefetchListener(executor::warmFiles);
+        if (store.bucket().isConfigured()) {
+ runtime.addService(new BucketHeartbeat(store.bucket(), () -> commits.getTopology().getUpNodes().stream().allMatch(node -> address.nodeId().compareTo(node.getNodeId()) <= 0)));
+}
+commits.setPrefetchListener(executor::warmFiles);
         DistributedWriter writeSplitter = scans.joinGroup(
                 commits,
                 executor.withoutColumnCache(general),

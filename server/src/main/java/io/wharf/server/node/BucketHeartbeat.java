@@ -1,0 +1,39 @@
+package io.wharf.server.node;
+
+import io.wharf.catalog.DataBucket;
+import io.wharf.common.FatalErrors;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Periodically advances the generation of the data bucket, so that every copy of the storage disks falls behind it. */
+final class BucketHeartbeat implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BucketHeartbeat.class);
+    private static final Duration INTERVAL = Duration.ofSeconds(10);
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("bucket-heartbeat").daemon().factory());
+
+    /** {@code isResponsible} limits the requests to one node. Several at once are harmless. */
+    BucketHeartbeat(DataBucket bucket, BooleanSupplier isResponsible) {
+        Runnable task = () -> {
+            try {
+                if (isResponsible.getAsBoolean()) {
+                    bucket.advanceGeneration();
+                }
+            } catch (RuntimeException e) {
+                LOG.warn("cannot advance the generation of the data bucket: {}", e.getMessage());
+            }
+        };
+        var _ = timer.scheduleWithFixedDelay(FatalErrors.guardTask(task), 0, INTERVAL.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+}
