@@ -157,11 +157,8 @@ public final class DashboardLoad {
                 ? null
                 : query.scanCount()
                         .checkValue(answer.rows().getFirst()[shape.keys().size()], observation);
-        return () -> checks.addCheck(shape, observation, () -> {
-            Verdict verdict = checkAnswer(shape, query, answer, observation, sendMicros, responseMicros);
-            if (counterVerdict != null) {
-                verdict = verdict.combineWith(counterVerdict);
-            }
+        return () -> checks.addCheck(shape, observation, () -> checkAnswer(shape, query, answer, observation, sendMicros, responseMicros), answerVerdict -> {
+Verdict verdict = counterVerdict == null ? answerVerdict : answerVerdict.combineWith(counterVerdict);
             if (sendTime >= stalenessStartTime && sendTime < stalenessEndTime) {
                 stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
             }

@@ -1,5 +1,7 @@
 package io.wharf.bench.model;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Findings;
 import io.wharf.bench.harness.Tasks;
@@ -38,9 +40,15 @@ public final class CheckQueue implements AutoCloseable {
         this.worker = Tasks.startConcurrently(List.of(this), CheckQueue::runBatches);
     }
 
-    public void addCheck(Shape shape, Observation observation, Runnable check) {
-        pendingChecks.add(new PendingCheck(shape.name(), observation.responseTime(), check));
-    }
+    /** A check that fails runs once more, after those of later answers, which reveal more of the order of commits. */
+public void addCheck(Shape shape, Observation observation, Supplier<Verdict> check, Consumer<Verdict> reporter) {
+pendingChecks.add(new PendingCheck(shape.name(), observation.responseTime(), () -> {
+ Verdict verdict = check.get();
+ if (verdict.problem() == null) { reporter.accept(verdict); } else {
+ pendingChecks.add(new PendingCheck(shape.name(), Clock.getNanos(), () -> reporter.accept(check.get())));
+ }
+}));
+}
 
     /** Waits for all the checks. */
     @Override

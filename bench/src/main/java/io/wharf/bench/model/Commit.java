@@ -1,5 +1,6 @@
 package io.wharf.bench.model;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import java.sql.SQLException;
@@ -12,6 +13,7 @@ public final class Commit {
 
     private volatile long sendTime = Clock.NEVER;
     private volatile long acknowledgementTime = Clock.NEVER;
+private final AtomicLong firstSeenTime = new AtomicLong(Clock.NEVER);
 
     /** Sends the write with {@code send}, and records its times. After a definite failure it counts as never sent. */
     public <T> T trackWrite(Client client, Write<T> send) throws SQLException {
@@ -79,7 +81,14 @@ public final class Commit {
         acknowledgementTime = time;
     }
 
-    long getSendTime() {
+    /** Records that an answer that arrived at {@code time} includes the write. */
+void markSeen(long time) {
+if (time < firstSeenTime.get()) { firstSeenTime.accumulateAndGet(time, Math::min); }
+}
+
+long getFirstSeenTime() { return firstSeenTime.get(); }
+
+long getSendTime() {
         return sendTime;
     }
 

@@ -27,19 +27,22 @@ final class SnapshotSearch {
     }
 
     /**
-     * The sets that hold a prefix of the order of acknowledgement, any of the next {@code width} commits, and at most one of
+     * The sets that hold a prefix of the sorted candidates, any of the next {@code width} commits, and at most one of
      * the {@code outlierCount} commits after those.
      */
     private record Neighborhood(int width, int outlierCount) {}
 
-    private static final int FIRST_SEARCH_DEPTH = 128;
+    private static final Comparator<Candidate> ACKNOWLEDGEMENT_ORDER = Comparator.comparingLong(Candidate::acknowledgementTime).thenComparingLong(Candidate::sendTime);
+private static final Comparator<Candidate> VISIBILITY_ORDER = Comparator.comparingLong(Candidate::firstSeenTime).thenComparing(ACKNOWLEDGEMENT_ORDER);
+
+private static final int FIRST_SEARCH_DEPTH = 128;
     private static final int SEARCH_DEPTH_FACTOR = 8;
 
     private static final Neighborhood NARROW_NEIGHBORHOOD = new Neighborhood(8, 32);
     private static final List<Neighborhood> WIDE_NEIGHBORHOODS = List.of(
             new Neighborhood(8, 256), new Neighborhood(16, 128), new Neighborhood(SubsetSums.MAX_VALUE_COUNT, 0));
 
-    private record Candidate(Commit commit, long sendTime, long acknowledgementTime, long contribution) {}
+    private record Candidate(Commit commit, long sendTime, long acknowledgementTime, long firstSeenTime, long contribution) {}
 
     /** @param visible tells which commits the answer is known to include */
     record Result(Verdict verdict, Predicate<Commit> visible) {}
@@ -57,7 +60,7 @@ final class SnapshotSearch {
         if (commit == null || isCertain(commit)) {
             certainSum += contribution;
         } else if (contribution != 0 && commit.getSendTime() <= observation.responseTime()) {
-            candidates.add(new Candidate(commit, commit.getSendTime(), commit.getAcknowledgementTime(), contribution));
+            candidates.add(new Candidate(commit, commit.getSendTime(), commit.getAcknowledgementTime(), commit.getFirstSeenTime(), contribution));
         }
     }
 
@@ -67,26 +70,26 @@ final class SnapshotSearch {
             excess += candidate.contribution();
         }
         // Commits are mostly acknowledged in their serial order, so a prefix of that order usually explains the answer.
-        candidates.sort(
-                Comparator.comparingLong(Candidate::acknowledgementTime).thenComparingLong(Candidate::sendTime));
-        int prefixEnd = candidates.size();
-        long prefixExcess = excess;
-        while (prefixExcess != 0 && prefixEnd > 0) {
-            prefixExcess -= candidates.get(--prefixEnd).contribution();
-        }
-        if (prefixExcess == 0) {
-            return createResult(candidates.subList(prefixEnd, candidates.size()));
-        }
-        List<Candidate> missing = searchNearQuery(
-                NARROW_NEIGHBORHOOD, mode == Mode.QUICK ? FIRST_SEARCH_DEPTH : candidates.size(), excess);
-        if (missing == null && mode == Mode.QUICK) {
-            return createFailure("the quick search found no snapshot");
-        }
-        if (missing == null) {
-            missing = searchWideNeighborhoods(excess);
-        }
-        return missing == null ? searchAllSets(excess) : createResult(missing);
-    }
+candidates.sort(ACKNOWLEDGEMENT_ORDER);
+List<Candidate> missing = searchNearPrefixes(mode == Mode.QUICK ? FIRST_SEARCH_DEPTH : candidates.size(), excess);
+if (missing != null) { return createResult(missing); }
+if (mode == Mode.QUICK) { return createFailure("the quick search found no snapshot"); }
+// An overloaded server acknowledges out of order. Answers that depend on few commits then reveal the serial order.
+candidates.sort(VISIBILITY_ORDER);
+missing = searchNearPrefixes(candidates.size(), excess);
+for (Comparator<Candidate> order : List.of(ACKNOWLEDGEMENT_ORDER, VISIBILITY_ORDER)) {
+ if (missing == null) { candidates.sort(order); missing = searchWideNeighborhoods(excess); }
+}
+return missing == null ? searchAllSets(excess) : createResult(missing);
+}
+
+private @Nullable List<Candidate> searchNearPrefixes(int depth, long excess) {
+int prefixEnd = candidates.size();
+long prefixExcess = excess;
+while (prefixExcess != 0 && prefixEnd > 0) { prefixExcess -= candidates.get(--prefixEnd).contribution(); }
+List<Candidate> missing = candidates.subList(prefixEnd, candidates.size());
+return prefixExcess == 0 && isPossible(Set.copyOf(missing)) ? missing : searchNearQuery(NARROW_NEIGHBORHOOD, depth, excess);
+}
 
     /** Every neighborhood covers the most probable snapshots before any covers the others. */
     private @Nullable List<Candidate> searchWideNeighborhoods(long excess) {
@@ -201,12 +204,10 @@ final class SnapshotSearch {
         for (Candidate candidate : missing) {
             staleness = Math.max(staleness, observation.getStaleness(candidate.acknowledgementTime()));
         }
-        Supplier<Set<Commit>> visible = Suppliers.memoize(() -> {
-            Set<Commit> commits = new HashSet<>();
-            candidates.forEach(candidate -> commits.add(candidate.commit()));
-            missing.forEach(candidate -> commits.remove(candidate.commit()));
-            return commits;
-        });
+        Set<Candidate> missingSet = Set.copyOf(missing);
+List<Commit> commits = candidates.stream().filter(candidate -> !missingSet.contains(candidate)).map(Candidate::commit).toList();
+commits.forEach(commit -> commit.markSeen(observation.responseTime()));
+Supplier<Set<Commit>> visible = Suppliers.memoize(() -> Set.copyOf(commits));
         return new Result(
                 Verdict.judgeStaleness(staleness, observation),
                 commit -> isCertain(commit) || visible.get().contains(commit));
