@@ -131,7 +131,17 @@ CREATE TEMP TABLE loaded AS SELECT * FROM original LIMIT 0""");
                 .isEqualTo(queryRows(connection, "SELECT * FROM original ORDER BY a"));
     }
 
-    @Test
+    @ParameterizedTest
+@CsvSource({"csv", "text"})
+void keepsALeadingZeroWidthSpace(String format) throws SQLException {
+executeSql(connection, """
+    CREATE TEMP TABLE marked (note text);
+    COPY (SELECT chr(65279) || 'x') TO 's3://wharf/files/marked-%1$s/' (FORMAT %1$s);
+    COPY marked FROM 's3://wharf/files/marked-%1$s/' (FORMAT %1$s)""".formatted(format));
+assertThat(queryRows(connection, "TABLE marked")).containsExactly("\uFEFFx");
+}
+
+@Test
     void matchesColumnsByNameAndAppliesDefaults() throws Exception {
         putFile("names/region=east/a.csv", "Note;ID\nfirst;1\n;2\n");
         putFile(

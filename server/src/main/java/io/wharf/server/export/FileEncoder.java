@@ -76,7 +76,7 @@ record FileEncoder(
     }
 
     private void writeLines(RowStream rows, OutputStream output) throws IOException {
-        CopyEncoder copyEncoder = new CopyEncoder(columns, options, timeZone);
+        CopyEncoder copyEncoder = CopyEncoder.createForFile(columns, options, timeZone);
         JsonRowEncoder jsonEncoder = new JsonRowEncoder(columns, timeZone);
         OutputBuffer buffer = new OutputBuffer(BUFFER_BYTES);
         if (copyEncoder.hasHeader()) {

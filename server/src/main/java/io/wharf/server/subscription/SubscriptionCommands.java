@@ -117,7 +117,7 @@ final class SubscriptionCommands {
                         Map.of("enabled", Boolean.toString(connects), "slot_name", command.name()),
                         List.of())
                 .withOptions(options));
-        store.createTables();
+        commitChange(store::createTables);
         if (!connects) {
             commitChange(() -> store.addSubscription(subscription, 0));
             notices.accept("the subscription has no tables until ALTER SUBSCRIPTION ... REFRESH PUBLICATION");

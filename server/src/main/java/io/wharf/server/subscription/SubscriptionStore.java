@@ -49,7 +49,6 @@ record SubscriptionStore(LocalSession session) {
     }
 
     void createTables() {
-        session.executeSql("BEGIN");
         session.executeSql("CREATE SCHEMA IF NOT EXISTS pg_wharf");
         session.executeSql(
                 "CREATE TABLE IF NOT EXISTS pg_wharf.subscriptions (name text PRIMARY KEY, id bigint, revision bigint, definition text)");
@@ -57,7 +56,7 @@ record SubscriptionStore(LocalSession session) {
                 CREATE TABLE IF NOT EXISTS pg_wharf.subscription_progress (
                     id bigint PRIMARY KEY, revision bigint, position bigint, source_micros bigint, apply_micros bigint,
                     last_error text, apply_error_count bigint, copy_error_count bigint)""");
-        session.executeSql("COMMIT");
+        
     }
 
     List<Entry> listEntries() {
