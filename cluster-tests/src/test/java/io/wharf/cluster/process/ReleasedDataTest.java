@@ -36,7 +36,7 @@ class ReleasedDataTest {
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
-    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98"})
+    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98", "2d38bc9f"})
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
@@ -70,6 +70,19 @@ class ReleasedDataTest {
     }
 
     @Test
+void usesReleasedObjectsAndPartialRows(@TempDir Path directory) throws Exception {
+unpackFixture("2d38bc9f-objects", Files.createDirectory(directory.resolve("cluster")));
+try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+cluster.executeSql(NODE_ID, "CREATE ROLE visitor");
+String actualOutput = runScript(cluster, "wharf", "use-objects.sql");
+cluster.executeSql(NODE_ID, "CREATE DATABASE expected");
+runScript(cluster, "expected", "objects.sql");
+assertThat(actualOutput).contains("1|d1|10.1.0.0/16|empty").isEqualTo(runScript(cluster, "expected", "use-objects.sql"));
+cluster.runWharf("verify");
+}
+}
+
+@Test
     void evaluatesStoredExpressionsOfFirstRelease(@TempDir Path directory) throws Exception {
         unpackFixture("72a5b8e-expressions", Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {

@@ -1,0 +1,18 @@
+INSERT INTO depots VALUES (10, 'd1') ON CONFLICT (name) DO UPDATE SET doors = 'empty';
+DELETE FROM depots WHERE id = 2;
+INSERT INTO parcels VALUES (0, 1, 'open', 1, -1e40);
+INSERT INTO scans VALUES (2, 'c');
+UPDATE wide SET c3 = c1 + c50 WHERE id IN (5, 10, 11);
+SELECT nextval('tickets');
+TABLE depots ORDER BY id;
+SELECT stage, count(*), sum(doubled), sum(value) FROM parcels GROUP BY stage ORDER BY stage;
+SELECT count(*), max(stage) FROM parcels WHERE depot_id = 1 AND weight = 1;
+TABLE totals ORDER BY stage;
+REFRESH MATERIALIZED VIEW totals;
+TABLE totals ORDER BY stage;
+TABLE early_scans ORDER BY day;
+SELECT * FROM wide WHERE id < 12 ORDER BY id;
+SET enable_local_executor = off;
+SELECT sum(c1), count(c2), sum(c3), sum(c49), sum(c50 * id) FROM wide;
+SET ROLE visitor;
+SELECT count(id), max(weight) FROM parcels;
