@@ -18,8 +18,8 @@ public final class DataBucket {
     private static final String ATTACHMENT_KEY = "catalog/data-bucket";
     private static final String READER_PREFIX = "catalog/data-bucket-readers/";
     private static final String CLAIM_KEY = "claim";
-private static final String CATALOG_GENERATION_KEY = "catalog/data-bucket-generation";
-private static final String BUCKET_GENERATION_KEY = "generation";
+    private static final String CATALOG_GENERATION_KEY = "catalog/data-bucket-generation";
+    private static final String BUCKET_GENERATION_KEY = "generation";
 
     /**
      * A process's access to the bucket.
@@ -36,11 +36,11 @@ private static final String BUCKET_GENERATION_KEY = "generation";
     private record Claim(List<String> storageAddresses) {}
 
     /** Rises first in the catalog and then in the bucket, so only an outdated copy of the catalog has a lower one than the bucket. */
-private record Generation(long number) {
- static final Generation INITIAL = new Generation(0);
-}
+    private record Generation(long number) {
+        static final Generation INITIAL = new Generation(0);
+    }
 
-private record Reader(int processToken, String location) {}
+    private record Reader(int processToken, String location) {}
 
     private final Catalog catalog;
     private final JsonObjects catalogObjects;
@@ -65,7 +65,7 @@ private record Reader(int processToken, String location) {}
             Connection configured = getConnection();
             if (!verified) {
                 checkGeneration(configured);
-verifyClaim(configured, attached);
+                verifyClaim(configured, attached);
                 verified = true;
             }
             return configured.store();
@@ -114,35 +114,53 @@ verifyClaim(configured, attached);
         findAttachment().ifPresent(attached -> {
             var _ = readClaim(getConnection(), attached);
             writeClaim(getConnection());
-raiseGeneration(getConnection(), readBucketGeneration(getConnection()));
-}); }
+            raiseGeneration(getConnection(), readBucketGeneration(getConnection()));
+        });
+    }
 
-/** Outdates all existing copies of the storage disks. Throws 55000, as does each later use of the bucket, if this is such a copy. */
-public void advanceGeneration() {
- if (findStore().isPresent()) {
-  checkGeneration(getConnection());
-  raiseGeneration(getConnection(), 0);
- }
-}
+    /** Outdates all existing copies of the storage disks. Throws 55000, as does each later use of the bucket, if this is such a copy. */
+    public void advanceGeneration() {
+        if (findStore().isPresent()) {
+            checkGeneration(getConnection());
+            raiseGeneration(getConnection(), 0);
+        }
+    }
 
-private void raiseGeneration(Connection configured, long minNumber) {
- Generation generation = catalogObjects.updateValue(CATALOG_GENERATION_KEY, Generation.class, Generation.INITIAL, stored -> new Generation(Math.max(stored.number(), minNumber) + 1));
- new JsonObjects(configured.store()).writeValue(BUCKET_GENERATION_KEY, generation);
-}
+    private void raiseGeneration(Connection configured, long minNumber) {
+        Generation generation = catalogObjects.updateValue(
+                CATALOG_GENERATION_KEY,
+                Generation.class,
+                Generation.INITIAL,
+                stored -> new Generation(Math.max(stored.number(), minNumber) + 1));
+        new JsonObjects(configured.store()).writeValue(BUCKET_GENERATION_KEY, generation);
+    }
 
-private void checkGeneration(Connection configured) {
- long bucketNumber = readBucketGeneration(configured);
- long catalogNumber = catalogObjects.readValue(CATALOG_GENERATION_KEY, Generation.class).orElse(Generation.INITIAL).number();
- if (catalogNumber < bucketNumber) {
-  verified = false;
-  throw createStateError("%s has generation %d, but the storage disks have %d, so they are an outdated copy and must not share it. %s".formatted(configured.location(), bucketNumber, catalogNumber,
-   attachment.isPresent() ? "If the original no longer runs, run wharf cluster claim-bucket, and then wharf verify" : "Choose another storage.data_s3.key_prefix"));
- }
-}
+    private void checkGeneration(Connection configured) {
+        long bucketNumber = readBucketGeneration(configured);
+        long catalogNumber = catalogObjects
+                .readValue(CATALOG_GENERATION_KEY, Generation.class)
+                .orElse(Generation.INITIAL)
+                .number();
+        if (catalogNumber < bucketNumber) {
+            verified = false;
+            throw createStateError(
+                    "%s has generation %d, but the storage disks have %d, so they are an outdated copy and must not share it. %s"
+                            .formatted(
+                                    configured.location(),
+                                    bucketNumber,
+                                    catalogNumber,
+                                    attachment.isPresent()
+                                            ? "If the original no longer runs, run wharf cluster claim-bucket, and then wharf verify"
+                                            : "Choose another storage.data_s3.key_prefix"));
+        }
+    }
 
-private static long readBucketGeneration(Connection configured) {
- return new JsonObjects(configured.store()).readValue(BUCKET_GENERATION_KEY, Generation.class).orElse(Generation.INITIAL).number();
-}
+    private static long readBucketGeneration(Connection configured) {
+        return new JsonObjects(configured.store())
+                .readValue(BUCKET_GENERATION_KEY, Generation.class)
+                .orElse(Generation.INITIAL)
+                .number();
+    }
 
     private Optional<Attachment> findAttachment() {
         Optional<Attachment> known = attachment;
@@ -166,7 +184,9 @@ private static long readBucketGeneration(Connection configured) {
     /** Of concurrent calls with different buckets, only the winner's keeps its claim. */
     private void writeAttachment(Connection configured) {
         configured.probe().run();
-        checkNoForeignClaim(configured); checkGeneration(configured); writeClaim(configured);
+        checkNoForeignClaim(configured);
+        checkGeneration(configured);
+        writeClaim(configured);
         Attachment absent = new Attachment("");
         Attachment proposed = new Attachment(configured.location());
         if (!catalogObjects
@@ -174,7 +194,9 @@ private static long readBucketGeneration(Connection configured) {
                         ATTACHMENT_KEY, Attachment.class, absent, stored -> stored.equals(absent) ? proposed : stored)
                 .equals(proposed)) {
             configured.store().deleteObject(CLAIM_KEY);
-        } else { raiseGeneration(configured, 0); }
+        } else {
+            raiseGeneration(configured, 0);
+        }
     }
 
     /** A copy of the storage disks from before the attachment has the same cluster id, and therefore the same keys in the bucket. */

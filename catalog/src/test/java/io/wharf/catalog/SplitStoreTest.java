@@ -141,8 +141,8 @@ class SplitStoreTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"x:1", "a:1"})
-void refusesToAttachACopyToTheBucketOfItsOriginal(String address) {
+    @ValueSource(strings = {"x:1", "a:1"})
+    void refusesToAttachACopyToTheBucketOfItsOriginal(String address) {
         store.bucket().registerReader(createCluster(ClusterFormat.LATEST_VERSION));
         store.putObject(FILE_KEY, CONTENT);
         SplitStore copy = copyCluster(address);
@@ -166,31 +166,37 @@ void refusesToAttachACopyToTheBucketOfItsOriginal(String address) {
     }
 
     @Test
-void refusesAnOutdatedCopyWithTheSameAddresses() {
- store.bucket().attachToNewCluster();
- store.putObject(FILE_KEY, CONTENT);
- SplitStore copy = copyCluster("a:1");
- SplitStore runningCopy = copyCluster("a:1");
- assertThat(runningCopy.getObject(FILE_KEY)).isPresent();
- store.bucket().advanceGeneration();
+    void refusesAnOutdatedCopyWithTheSameAddresses() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        SplitStore copy = copyCluster("a:1");
+        SplitStore runningCopy = copyCluster("a:1");
+        assertThat(runningCopy.getObject(FILE_KEY)).isPresent();
+        store.bucket().advanceGeneration();
 
- assertThatThrownBy(() -> copy.deleteObject(FILE_KEY)).hasMessageContaining("outdated copy");
- assertThatThrownBy(runningCopy.bucket()::advanceGeneration).hasMessageContaining("outdated copy");
- assertThatThrownBy(() -> runningCopy.deleteObject(FILE_KEY)).hasMessageContaining("outdated copy");
- assertThat(createStore(bucket, "a:1").getObject(FILE_KEY)).isPresent();
+        assertThatThrownBy(() -> copy.deleteObject(FILE_KEY)).hasMessageContaining("outdated copy");
+        assertThatThrownBy(runningCopy.bucket()::advanceGeneration).hasMessageContaining("outdated copy");
+        assertThatThrownBy(() -> runningCopy.deleteObject(FILE_KEY)).hasMessageContaining("outdated copy");
+        assertThat(createStore(bucket, "a:1").getObject(FILE_KEY)).isPresent();
 
- copy.bucket().transferClaim();
- assertThat(copy.getObject(FILE_KEY)).isPresent();
- assertThatThrownBy(() -> createStore(bucket, "a:1").getObject(FILE_KEY)).hasMessageContaining("outdated copy");
-}
+        copy.bucket().transferClaim();
+        assertThat(copy.getObject(FILE_KEY)).isPresent();
+        assertThatThrownBy(() -> createStore(bucket, "a:1").getObject(FILE_KEY)).hasMessageContaining("outdated copy");
+    }
 
-private SplitStore copyCluster(String address) {
- ObjectStore copiedLogStore = new InMemoryObjectStore();
- logStore.listAllObjects("").forEach(object -> copiedLogStore.putObject(object.key(), logStore.getObject(object.key()).orElseThrow().content()));
- return new SplitStore(copiedLogStore, new DataBucket(copiedLogStore, new DataBucket.Connection(bucket, "s3://data/", List.of(address), () -> {})));
-}
+    private SplitStore copyCluster(String address) {
+        ObjectStore copiedLogStore = new InMemoryObjectStore();
+        logStore.listAllObjects("")
+                .forEach(object -> copiedLogStore.putObject(
+                        object.key(),
+                        logStore.getObject(object.key()).orElseThrow().content()));
+        return new SplitStore(
+                copiedLogStore,
+                new DataBucket(
+                        copiedLogStore, new DataBucket.Connection(bucket, "s3://data/", List.of(address), () -> {})));
+    }
 
-private NodeRecord createCluster(int formatVersion) {
+    private NodeRecord createCluster(int formatVersion) {
         NodeRecord node = catalog.updateTopology(topology -> topology.withFormatVersion(formatVersion)
                         .registerNode(new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2), 7))
                 .nodes()

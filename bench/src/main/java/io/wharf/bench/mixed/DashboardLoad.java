@@ -157,18 +157,23 @@ public final class DashboardLoad {
                 ? null
                 : query.scanCount()
                         .checkValue(answer.rows().getFirst()[shape.keys().size()], observation);
-        return () -> checks.addCheck(shape, observation, () -> checkAnswer(shape, query, answer, observation, sendMicros, responseMicros), answerVerdict -> {
-Verdict verdict = counterVerdict == null ? answerVerdict : answerVerdict.combineWith(counterVerdict);
-            if (sendTime >= stalenessStartTime && sendTime < stalenessEndTime) {
-                stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
-            }
-            run.findings()
-                    .reportAnswer(
-                            shape.name(),
-                            verdict.problem() == null
-                                    ? null
-                                    : verdict.problem() + "; parameters " + query.parameters() + "; " + answer);
-        });
+        return () -> checks.addCheck(
+                shape,
+                observation,
+                () -> checkAnswer(shape, query, answer, observation, sendMicros, responseMicros),
+                answerVerdict -> {
+                    Verdict verdict =
+                            counterVerdict == null ? answerVerdict : answerVerdict.combineWith(counterVerdict);
+                    if (sendTime >= stalenessStartTime && sendTime < stalenessEndTime) {
+                        stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
+                    }
+                    run.findings()
+                            .reportAnswer(
+                                    shape.name(),
+                                    verdict.problem() == null
+                                            ? null
+                                            : verdict.problem() + "; parameters " + query.parameters() + "; " + answer);
+                });
     }
 
     /** An empty answer has no {@code now()}. It is checked with the latest possible value, whose window is the smallest. */

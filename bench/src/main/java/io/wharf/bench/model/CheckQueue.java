@@ -1,7 +1,5 @@
 package io.wharf.bench.model;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Findings;
 import io.wharf.bench.harness.Tasks;
@@ -13,6 +11,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs the checks of answers in background batches, so that they occupy no connection. A check waits until the commits that
@@ -41,14 +41,16 @@ public final class CheckQueue implements AutoCloseable {
     }
 
     /** A check that fails runs once more, after those of later answers, which reveal more of the order of commits. */
-public void addCheck(Shape shape, Observation observation, Supplier<Verdict> check, Consumer<Verdict> reporter) {
-pendingChecks.add(new PendingCheck(shape.name(), observation.responseTime(), () -> {
- Verdict verdict = check.get();
- if (verdict.problem() == null) { reporter.accept(verdict); } else {
- pendingChecks.add(new PendingCheck(shape.name(), Clock.getNanos(), () -> reporter.accept(check.get())));
- }
-}));
-}
+    public void addCheck(Shape shape, Observation observation, Supplier<Verdict> check, Consumer<Verdict> reporter) {
+        pendingChecks.add(new PendingCheck(shape.name(), observation.responseTime(), () -> {
+            Verdict verdict = check.get();
+            if (verdict.problem() == null) {
+                reporter.accept(verdict);
+            } else {
+                pendingChecks.add(new PendingCheck(shape.name(), Clock.getNanos(), () -> reporter.accept(check.get())));
+            }
+        }));
+    }
 
     /** Waits for all the checks. */
     @Override

@@ -1,10 +1,10 @@
 package io.wharf.bench.model;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** When the client first sent a write and when it was acknowledged. It committed between the two, if at all. */
 public final class Commit {
@@ -13,7 +13,7 @@ public final class Commit {
 
     private volatile long sendTime = Clock.NEVER;
     private volatile long acknowledgementTime = Clock.NEVER;
-private final AtomicLong firstSeenTime = new AtomicLong(Clock.NEVER);
+    private final AtomicLong firstSeenTime = new AtomicLong(Clock.NEVER);
 
     /** Sends the write with {@code send}, and records its times. After a definite failure it counts as never sent. */
     public <T> T trackWrite(Client client, Write<T> send) throws SQLException {
@@ -82,13 +82,17 @@ private final AtomicLong firstSeenTime = new AtomicLong(Clock.NEVER);
     }
 
     /** Records that an answer that arrived at {@code time} includes the write. */
-void markSeen(long time) {
-if (time < firstSeenTime.get()) { firstSeenTime.accumulateAndGet(time, Math::min); }
-}
+    void markSeen(long time) {
+        if (time < firstSeenTime.get()) {
+            firstSeenTime.accumulateAndGet(time, Math::min);
+        }
+    }
 
-long getFirstSeenTime() { return firstSeenTime.get(); }
+    long getFirstSeenTime() {
+        return firstSeenTime.get();
+    }
 
-long getSendTime() {
+    long getSendTime() {
         return sendTime;
     }
 

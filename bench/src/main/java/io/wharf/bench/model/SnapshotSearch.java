@@ -5,7 +5,6 @@ import io.wharf.bench.harness.Clock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -32,17 +31,20 @@ final class SnapshotSearch {
      */
     private record Neighborhood(int width, int outlierCount) {}
 
-    private static final Comparator<Candidate> ACKNOWLEDGEMENT_ORDER = Comparator.comparingLong(Candidate::acknowledgementTime).thenComparingLong(Candidate::sendTime);
-private static final Comparator<Candidate> VISIBILITY_ORDER = Comparator.comparingLong(Candidate::firstSeenTime).thenComparing(ACKNOWLEDGEMENT_ORDER);
+    private static final Comparator<Candidate> ACKNOWLEDGEMENT_ORDER =
+            Comparator.comparingLong(Candidate::acknowledgementTime).thenComparingLong(Candidate::sendTime);
+    private static final Comparator<Candidate> VISIBILITY_ORDER =
+            Comparator.comparingLong(Candidate::firstSeenTime).thenComparing(ACKNOWLEDGEMENT_ORDER);
 
-private static final int FIRST_SEARCH_DEPTH = 128;
+    private static final int FIRST_SEARCH_DEPTH = 128;
     private static final int SEARCH_DEPTH_FACTOR = 8;
 
     private static final Neighborhood NARROW_NEIGHBORHOOD = new Neighborhood(8, 32);
     private static final List<Neighborhood> WIDE_NEIGHBORHOODS = List.of(
             new Neighborhood(8, 256), new Neighborhood(16, 128), new Neighborhood(SubsetSums.MAX_VALUE_COUNT, 0));
 
-    private record Candidate(Commit commit, long sendTime, long acknowledgementTime, long firstSeenTime, long contribution) {}
+    private record Candidate(
+            Commit commit, long sendTime, long acknowledgementTime, long firstSeenTime, long contribution) {}
 
     /** @param visible tells which commits the answer is known to include */
     record Result(Verdict verdict, Predicate<Commit> visible) {}
@@ -60,7 +62,12 @@ private static final int FIRST_SEARCH_DEPTH = 128;
         if (commit == null || isCertain(commit)) {
             certainSum += contribution;
         } else if (contribution != 0 && commit.getSendTime() <= observation.responseTime()) {
-            candidates.add(new Candidate(commit, commit.getSendTime(), commit.getAcknowledgementTime(), commit.getFirstSeenTime(), contribution));
+            candidates.add(new Candidate(
+                    commit,
+                    commit.getSendTime(),
+                    commit.getAcknowledgementTime(),
+                    commit.getFirstSeenTime(),
+                    contribution));
         }
     }
 
@@ -70,26 +77,39 @@ private static final int FIRST_SEARCH_DEPTH = 128;
             excess += candidate.contribution();
         }
         // Commits are mostly acknowledged in their serial order, so a prefix of that order usually explains the answer.
-candidates.sort(ACKNOWLEDGEMENT_ORDER);
-List<Candidate> missing = searchNearPrefixes(mode == Mode.QUICK ? FIRST_SEARCH_DEPTH : candidates.size(), excess);
-if (missing != null) { return createResult(missing); }
-if (mode == Mode.QUICK) { return createFailure("the quick search found no snapshot"); }
-// An overloaded server acknowledges out of order. Answers that depend on few commits then reveal the serial order.
-candidates.sort(VISIBILITY_ORDER);
-missing = searchNearPrefixes(candidates.size(), excess);
-for (Comparator<Candidate> order : List.of(ACKNOWLEDGEMENT_ORDER, VISIBILITY_ORDER)) {
- if (missing == null) { candidates.sort(order); missing = searchWideNeighborhoods(excess); }
-}
-return missing == null ? searchAllSets(excess) : createResult(missing);
-}
+        candidates.sort(ACKNOWLEDGEMENT_ORDER);
+        List<Candidate> missing =
+                searchNearPrefixes(mode == Mode.QUICK ? FIRST_SEARCH_DEPTH : candidates.size(), excess);
+        if (missing != null) {
+            return createResult(missing);
+        }
+        if (mode == Mode.QUICK) {
+            return createFailure("the quick search found no snapshot");
+        }
+        // An overloaded server acknowledges out of order. Answers that depend on few commits then reveal the serial
+        // order.
+        candidates.sort(VISIBILITY_ORDER);
+        missing = searchNearPrefixes(candidates.size(), excess);
+        for (Comparator<Candidate> order : List.of(ACKNOWLEDGEMENT_ORDER, VISIBILITY_ORDER)) {
+            if (missing == null) {
+                candidates.sort(order);
+                missing = searchWideNeighborhoods(excess);
+            }
+        }
+        return missing == null ? searchAllSets(excess) : createResult(missing);
+    }
 
-private @Nullable List<Candidate> searchNearPrefixes(int depth, long excess) {
-int prefixEnd = candidates.size();
-long prefixExcess = excess;
-while (prefixExcess != 0 && prefixEnd > 0) { prefixExcess -= candidates.get(--prefixEnd).contribution(); }
-List<Candidate> missing = candidates.subList(prefixEnd, candidates.size());
-return prefixExcess == 0 && isPossible(Set.copyOf(missing)) ? missing : searchNearQuery(NARROW_NEIGHBORHOOD, depth, excess);
-}
+    private @Nullable List<Candidate> searchNearPrefixes(int depth, long excess) {
+        int prefixEnd = candidates.size();
+        long prefixExcess = excess;
+        while (prefixExcess != 0 && prefixEnd > 0) {
+            prefixExcess -= candidates.get(--prefixEnd).contribution();
+        }
+        List<Candidate> missing = candidates.subList(prefixEnd, candidates.size());
+        return prefixExcess == 0 && isPossible(Set.copyOf(missing))
+                ? missing
+                : searchNearQuery(NARROW_NEIGHBORHOOD, depth, excess);
+    }
 
     /** Every neighborhood covers the most probable snapshots before any covers the others. */
     private @Nullable List<Candidate> searchWideNeighborhoods(long excess) {
@@ -205,9 +225,12 @@ return prefixExcess == 0 && isPossible(Set.copyOf(missing)) ? missing : searchNe
             staleness = Math.max(staleness, observation.getStaleness(candidate.acknowledgementTime()));
         }
         Set<Candidate> missingSet = Set.copyOf(missing);
-List<Commit> commits = candidates.stream().filter(candidate -> !missingSet.contains(candidate)).map(Candidate::commit).toList();
-commits.forEach(commit -> commit.markSeen(observation.responseTime()));
-Supplier<Set<Commit>> visible = Suppliers.memoize(() -> Set.copyOf(commits));
+        List<Commit> commits = candidates.stream()
+                .filter(candidate -> !missingSet.contains(candidate))
+                .map(Candidate::commit)
+                .toList();
+        commits.forEach(commit -> commit.markSeen(observation.responseTime()));
+        Supplier<Set<Commit>> visible = Suppliers.memoize(() -> Set.copyOf(commits));
         return new Result(
                 Verdict.judgeStaleness(staleness, observation),
                 commit -> isCertain(commit) || visible.get().contains(commit));

@@ -1,7 +1,5 @@
 package io.wharf.bench.model;
 
-import java.util.Random;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,11 +18,13 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -135,36 +135,41 @@ class AnswerCheckerTest {
     }
 
     @Test
-void learnsTheOrderOfConcurrentCommitsFromSelectiveAnswers() {
-List<Commit> serialOrder = new ArrayList<>();
-for (int index = 0; index < 200; index++) {
- Commit commit = new Commit(); commit.markSent(index); commit.markAcknowledged(200 + index); serialOrder.add(commit);
-}
-Collections.shuffle(serialOrder, new Random(1));
-assertThat(searchPrefix(serialOrder, 100, _ -> true).problem()).contains("incomplete");
-for (int visibleCount = 0; visibleCount <= 200; visibleCount++) {
- int customer = visibleCount % 20;
- assertThat(searchPrefix(serialOrder, visibleCount, index -> index % 20 == customer).problem()).isNull();
-}
-assertThat(searchPrefix(serialOrder, 100, _ -> true).problem()).isNull();
+    void learnsTheOrderOfConcurrentCommitsFromSelectiveAnswers() {
+        List<Commit> serialOrder = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            Commit commit = new Commit();
+            commit.markSent(index);
+            commit.markAcknowledged(200 + index);
+            serialOrder.add(commit);
+        }
+        Collections.shuffle(serialOrder, new Random(1));
+        assertThat(searchPrefix(serialOrder, 100, _ -> true).problem()).contains("incomplete");
+        for (int visibleCount = 0; visibleCount <= 200; visibleCount++) {
+            int customer = visibleCount % 20;
+            assertThat(searchPrefix(serialOrder, visibleCount, index -> index % 20 == customer)
+                            .problem())
+                    .isNull();
+        }
+        assertThat(searchPrefix(serialOrder, 100, _ -> true).problem()).isNull();
 
-serialOrder.get(99).markSent(500);
-serialOrder.get(99).markAcknowledged(501);
-assertThat(searchPrefix(serialOrder, 100, _ -> true).problem()).isNotNull();
-}
+        serialOrder.get(99).markSent(500);
+        serialOrder.get(99).markAcknowledged(501);
+        assertThat(searchPrefix(serialOrder, 100, _ -> true).problem()).isNotNull();
+    }
 
-private static Verdict searchPrefix(List<Commit> serialOrder, int visibleCount, IntPredicate contributes) {
-SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001 + visibleCount, SECOND));
-long fingerprint = 0;
-for (int index = 0; index < serialOrder.size(); index++) {
- long contribution = contributes.test(index) ? Hashing.combineHash(1, index) : 0;
- search.addContribution(serialOrder.get(index), contribution);
- fingerprint += index < visibleCount ? contribution : 0;
-}
-return search.findSnapshot(fingerprint, SnapshotSearch.Mode.EXHAUSTIVE).verdict();
-}
+    private static Verdict searchPrefix(List<Commit> serialOrder, int visibleCount, IntPredicate contributes) {
+        SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001 + visibleCount, SECOND));
+        long fingerprint = 0;
+        for (int index = 0; index < serialOrder.size(); index++) {
+            long contribution = contributes.test(index) ? Hashing.combineHash(1, index) : 0;
+            search.addContribution(serialOrder.get(index), contribution);
+            fingerprint += index < visibleCount ? contribution : 0;
+        }
+        return search.findSnapshot(fingerprint, SnapshotSearch.Mode.EXHAUSTIVE).verdict();
+    }
 
-/** Commits 0 to 139 are concurrent and are acknowledged in that order. Commit 140 is sent after all of them. */
+    /** Commits 0 to 139 are concurrent and are acknowledged in that order. Commit 140 is sent after all of them. */
     private static Verdict searchConcurrentCommits(IntPredicate visible) {
         SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001, SECOND));
         long fingerprint = 0;

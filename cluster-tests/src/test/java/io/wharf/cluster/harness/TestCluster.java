@@ -30,7 +30,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A local cluster of real processes, controlled through {@code bin/wharf} and signals as an operator would. */
@@ -234,6 +242,29 @@ public final class TestCluster implements AutoCloseable {
     public void killNode(String nodeId) throws IOException {
         findProcess(nodeId).ifPresent(ProcessHandle::destroyForcibly);
         await().atMost(Duration.ofMinutes(1)).until(() -> findProcess(nodeId).isEmpty());
+    }
+
+    /** Runs one statement for each index of {@code nodeIds} at the same time, and returns their SQLSTATEs. */
+    public List<String> executeConcurrently(List<String> nodeIds, String databaseName, IntFunction<String> createSql)
+            throws InterruptedException {
+        CyclicBarrier barrier = new CyclicBarrier(nodeIds.size());
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            return threads
+                    .invokeAll(IntStream.range(0, nodeIds.size())
+                            .<Callable<String>>mapToObj(index -> () -> {
+                                try (Connection connection = openConnection(nodeIds.get(index), databaseName)) {
+                                    barrier.await(1, TimeUnit.MINUTES);
+                                    executeSql(connection, createSql.apply(index));
+                                    return "00000";
+                                } catch (SQLException error) {
+                                    return error.getSQLState();
+                                }
+                            })
+                            .toList())
+                    .stream()
+                    .map(Future::resultNow)
+                    .toList();
+        }
     }
 
     public void pauseNode(String nodeId) throws IOException {

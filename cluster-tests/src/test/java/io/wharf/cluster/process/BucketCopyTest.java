@@ -132,16 +132,16 @@ CREATE TEMP TABLE loaded AS SELECT * FROM original LIMIT 0""");
     }
 
     @ParameterizedTest
-@CsvSource({"csv", "text"})
-void keepsALeadingZeroWidthSpace(String format) throws SQLException {
-executeSql(connection, """
+    @CsvSource({"csv", "text"})
+    void keepsALeadingZeroWidthSpace(String format) throws SQLException {
+        executeSql(connection, """
     CREATE TEMP TABLE marked (note text);
     COPY (SELECT chr(65279) || 'x') TO 's3://wharf/files/marked-%1$s/' (FORMAT %1$s);
     COPY marked FROM 's3://wharf/files/marked-%1$s/' (FORMAT %1$s)""".formatted(format));
-assertThat(queryRows(connection, "TABLE marked")).containsExactly("\uFEFFx");
-}
+        assertThat(queryRows(connection, "TABLE marked")).containsExactly("\uFEFFx");
+    }
 
-@Test
+    @Test
     void matchesColumnsByNameAndAppliesDefaults() throws Exception {
         putFile("names/region=east/a.csv", "Note;ID\nfirst;1\n;2\n");
         putFile(
@@ -284,6 +284,19 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
                 "for table public.events");
         putFile("events/2.csv", "id\n3\n");
         assertError(copy, "55000", "2.csv was replaced");
+    }
+
+    @Test
+    void concurrentLoadsOfOneFileConflict() throws Exception {
+        String copy = "COPY raced FROM 's3://wharf/files/raced/' (LOADED_FILES)";
+        executeSql(connection, "CREATE TABLE raced (id int); " + copy);
+        for (int round = 0; round < 5; round++) {
+            putFile("raced/" + round + ".csv", "id\n1\n");
+            assertThat(cluster.executeConcurrently(
+                            List.of(COORDINATOR, WORKER, COORDINATOR, WORKER), "wharf", _ -> copy))
+                    .isSubsetOf("00000", "40001");
+        }
+        assertThat(queryLong(connection, "SELECT count(*) FROM raced")).isEqualTo(5);
     }
 
     @Test

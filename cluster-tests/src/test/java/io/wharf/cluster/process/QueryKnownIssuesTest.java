@@ -108,7 +108,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "Expecting code to raise a throwable")
     void refusesReplicationRoleToOrdinaryRole() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {

@@ -70,19 +70,21 @@ class ReleasedDataTest {
     }
 
     @Test
-void usesReleasedObjectsAndPartialRows(@TempDir Path directory) throws Exception {
-unpackFixture("2d38bc9f-objects", Files.createDirectory(directory.resolve("cluster")));
-try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
-cluster.executeSql(NODE_ID, "CREATE ROLE visitor");
-String actualOutput = runScript(cluster, "wharf", "use-objects.sql");
-cluster.executeSql(NODE_ID, "CREATE DATABASE expected");
-runScript(cluster, "expected", "objects.sql");
-assertThat(actualOutput).contains("1|d1|10.1.0.0/16|empty").isEqualTo(runScript(cluster, "expected", "use-objects.sql"));
-cluster.runWharf("verify");
-}
-}
+    void usesReleasedObjectsAndPartialRows(@TempDir Path directory) throws Exception {
+        unpackFixture("2d38bc9f-objects", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.executeSql(NODE_ID, "CREATE ROLE visitor");
+            String actualOutput = runScript(cluster, "wharf", "use-objects.sql");
+            cluster.executeSql(NODE_ID, "CREATE DATABASE expected");
+            runScript(cluster, "expected", "objects.sql");
+            assertThat(actualOutput)
+                    .contains("1|d1|10.1.0.0/16|empty")
+                    .isEqualTo(runScript(cluster, "expected", "use-objects.sql"));
+            cluster.runWharf("verify");
+        }
+    }
 
-@Test
+    @Test
     void evaluatesStoredExpressionsOfFirstRelease(@TempDir Path directory) throws Exception {
         unpackFixture("72a5b8e-expressions", Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {

@@ -78,6 +78,17 @@ class SubscriptionTest {
     }
 
     @Test
+    void createsTheFirstSubscriptionsConcurrently() throws Exception {
+        assertThat(cluster.executeConcurrently(
+                        List.of(NODE_ID, NODE_ID, "ingest-0", "ingest-0"),
+                        databaseName,
+                        index ->
+                                "CREATE SUBSCRIPTION s%d CONNECTION 'host=127.0.0.1 user=u' PUBLICATION p WITH (connect = false, slot_name = NONE)"
+                                        .formatted(index)))
+                .containsOnly("00000");
+    }
+
+    @Test
     void randomChangesApplyOnceThroughFailovers() throws Exception {
         List<String> tableNames = List.of("keyed", "full_keyed", "keyless");
         executeOnBoth(

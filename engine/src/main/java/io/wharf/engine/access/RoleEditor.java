@@ -161,7 +161,7 @@ public final class RoleEditor {
 
     /** As in PostgreSQL, only a superuser changes the default of a custom parameter. */
     private boolean mayChangeDefault(String key) {
-        return user.isSuperuser() || !key.contains(".");
+        return user.isSuperuser() || !(key.contains(".") || key.equals(Settings.REPLICATION_ROLE));
     }
 
     public void changeMembership(AccessCommand.ChangeMembership command) {

@@ -39,6 +39,7 @@ final class AuxiliaryTable {
     private final StatementRun parentRun;
     private final Transaction transaction;
     private final String name;
+    private final String unqualifiedName;
     private final List<String> columnDefinitions;
 
     /** Creates the table unless it exists. Throws unless it has the columns and the primary key of {@code columnsSql}, and the user may insert. */
@@ -51,6 +52,7 @@ final class AuxiliaryTable {
             parts.set(0, SystemCatalog.TEMPORARY_SCHEMA_ALIAS);
         }
         name = parts.stream().map(DuckDbTypes::quoteIdentifier).collect(Collectors.joining("."));
+        unqualifiedName = parts.getLast();
         columnDefinitions = Splitter.on(", ").splitToList(columnsSql);
         try {
             var _ = prepareInsert();
@@ -63,6 +65,12 @@ final class AuxiliaryTable {
                     null,
                     session.services.admission().createReservation());
         }
+    }
+
+    boolean isOwnDuplicateKey(WharfException error) {
+        return error.getSqlState() == SqlState.UNIQUE_VIOLATION
+                && error.getSubject() instanceof WharfException.Subject subject
+                && subject.tableName().equals(unqualifiedName);
     }
 
     String getName() {

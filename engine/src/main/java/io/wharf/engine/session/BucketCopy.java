@@ -128,7 +128,11 @@ final class BucketCopy {
             rejectReservation.releaseAll();
         }
         if (endsTransaction) {
-            session.transactions.commitTransaction();
+            try {
+                session.transactions.commitTransaction();
+            } catch (WharfException error) {
+                throw translateError(error, fileTable);
+            }
         }
         session.activeStatement.stopTimeout();
         session.sendNotice(summary);
@@ -196,12 +200,16 @@ final class BucketCopy {
                             rowCountsByUrl.getOrDefault(file.url(), 0L),
                             run.getStatementStartMicros()));
         } catch (WharfException error) {
-            throw error.getSqlState() == SqlState.UNIQUE_VIOLATION
-                    ? new WharfException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access due to a concurrent load of the same files",
-                            error)
-                    : error;
+            throw translateError(error, fileTable);
         }
+    }
+
+    private static WharfException translateError(WharfException error, @Nullable AuxiliaryTable fileTable) {
+        return fileTable != null && fileTable.isOwnDuplicateKey(error)
+                ? new WharfException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to a concurrent load of the same files",
+                        error)
+                : error;
     }
 }

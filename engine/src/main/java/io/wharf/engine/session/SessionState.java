@@ -122,6 +122,10 @@ final class SessionState implements TransactionManager.Listener {
                         loginAccess.getRoleId(),
                         isAdministrative() ? null : database.getDatabase().getId()));
         Principal user = loginAccess.getPrincipal();
+        if (startupSettings.keySet().stream()
+                .anyMatch(name -> Settings.getSetting(name).getKey().equals(Settings.REPLICATION_ROLE))) {
+            checkReplicationRoleAccess(user);
+        }
         defaults.computeIfPresent(
                 Settings.ROLE,
                 (_, name) ->
@@ -135,6 +139,10 @@ final class SessionState implements TransactionManager.Listener {
                 Settings.IS_SUPERUSER,
                 Settings.formatBoolean(assumeRole(values.getCurrentUserName()).isSuperuser()));
         return SettingValues.create(defaults, startupSettings);
+    }
+
+    private static void checkReplicationRoleAccess(Principal user) {
+        user.requireSuperuser("set parameter \"%s\"".formatted(Settings.REPLICATION_ROLE));
     }
 
     private Principal assumeRole(String roleName) {
@@ -296,6 +304,10 @@ final class SessionState implements TransactionManager.Listener {
             case Settings.ROLE -> {
                 String roleName = value == null ? settings.getInitialValues().getValue(Settings.ROLE) : value;
                 settings.changeRole(roleName, assumeRole(roleName).isSuperuser(), transactionLocal);
+            }
+            case Settings.REPLICATION_ROLE -> {
+                checkReplicationRoleAccess(getAccess().getCurrentPrincipal());
+                settings.changeValue(setting, value, transactionLocal);
             }
             default -> settings.changeValue(setting, value, transactionLocal);
         }

@@ -12,6 +12,7 @@ import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.settings.SettingValues;
+import io.wharf.engine.settings.Settings;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.engine.statement.SharedStatement;
@@ -309,7 +310,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public boolean isReplica() {
-        return getSettingValues().getValue("session_replication_role").equals("replica");
+        return getSettingValues().getValue(Settings.REPLICATION_ROLE).equals("replica");
     }
 
     @Override

@@ -32,6 +32,7 @@ public final class Settings {
     public static final String QUERY_HISTORY_HOURS = "query_history_hours";
     public static final String READ_CONSISTENCY = "read_consistency";
     public static final String ROLE = "role";
+    public static final String REPLICATION_ROLE = "session_replication_role";
     public static final String SEARCH_PATH = "search_path";
     public static final String SESSION_AUTHORIZATION = "session_authorization";
     public static final String STATEMENT_TIMEOUT = "statement_timeout";
@@ -159,7 +160,7 @@ public final class Settings {
         add("escape_string_warning", "on", flag, "No effect: backslashes are literal.");
         add("default_transaction_deferrable", "off", flag, "No effect: read-only transactions never conflict.");
         add(
-                "session_replication_role",
+                REPLICATION_ROLE,
                 "origin",
                 acceptOneOf("origin", "replica", "local"),
                 "With replica, foreign keys run no actions and are checked at the commit.");

@@ -19,19 +19,20 @@ import java.util.Set;
 public final class CopyEncoder {
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
-private final List<ResultColumn> columns;
+    private final List<ResultColumn> columns;
     private final CopyOptions options;
     private final ZoneId timeZone;
     private final byte[] nullBytes;
-private final boolean escapesByteOrderMarks;
+    private final boolean escapesByteOrderMarks;
     private final OutputBuffer field = new OutputBuffer(64);
 
     public CopyEncoder(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
-this(columns, options, timeZone, false);
-}
+        this(columns, options, timeZone, false);
+    }
 
-private CopyEncoder(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone, boolean escapesByteOrderMarks) {
-this.escapesByteOrderMarks = escapesByteOrderMarks;
+    private CopyEncoder(
+            List<ResultColumn> columns, CopyOptions options, ZoneId timeZone, boolean escapesByteOrderMarks) {
+        this.escapesByteOrderMarks = escapesByteOrderMarks;
         this.columns = columns;
         this.options = options;
         this.timeZone = timeZone;
@@ -39,11 +40,11 @@ this.escapesByteOrderMarks = escapesByteOrderMarks;
     }
 
     /** Also quotes or escapes a value that starts with U+FEFF, which the reader of a file would take for a byte order mark. */
-public static CopyEncoder createForFile(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
-return new CopyEncoder(columns, options, timeZone, true);
-}
+    public static CopyEncoder createForFile(List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
+        return new CopyEncoder(columns, options, timeZone, true);
+    }
 
-public static void writeBinaryTrailer(OutputBuffer output) {
+    public static void writeBinaryTrailer(OutputBuffer output) {
         output.writeShort(-1);
     }
 
@@ -97,11 +98,16 @@ public static void writeBinaryTrailer(OutputBuffer output) {
     }
 
     private boolean resemblesByteOrderMark() {
-return escapesByteOrderMarks && field.size() >= BYTE_ORDER_MARK.length && Arrays.equals(field.getBytes(), 0, BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
-}
+        return escapesByteOrderMarks
+                && field.size() >= BYTE_ORDER_MARK.length
+                && Arrays.equals(
+                        field.getBytes(), 0, BYTE_ORDER_MARK.length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
+    }
 
-private void writeEscapedField(OutputBuffer output) {
-if (resemblesByteOrderMark()) { output.writeByte('\\'); }
+    private void writeEscapedField(OutputBuffer output) {
+        if (resemblesByteOrderMark()) {
+            output.writeByte('\\');
+        }
         byte[] bytes = field.getBytes();
         int runStart = 0;
         for (int index = 0; index < field.size(); index++) {
@@ -126,7 +132,9 @@ if (resemblesByteOrderMark()) { output.writeByte('\\'); }
             }
         }
         boolean isEndMarker = columns.size() == 1 && field.size() == 2 && bytes[0] == '\\' && bytes[1] == '.';
-        return isEndMarker || resemblesByteOrderMark() || Arrays.equals(bytes, 0, field.size(), nullBytes, 0, nullBytes.length);
+        return isEndMarker
+                || resemblesByteOrderMark()
+                || Arrays.equals(bytes, 0, field.size(), nullBytes, 0, nullBytes.length);
     }
 
     private void writeQuotedField(OutputBuffer output) {

@@ -177,9 +177,12 @@ public record ComputeNode(
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
         if (store.bucket().isConfigured()) {
- runtime.addService(new BucketHeartbeat(store.bucket(), () -> commits.getTopology().getUpNodes().stream().allMatch(node -> address.nodeId().compareTo(node.getNodeId()) <= 0)));
-}
-commits.setPrefetchListener(executor::warmFiles);
+            runtime.addService(new BucketHeartbeat(
+                    store.bucket(),
+                    () -> commits.getTopology().getUpNodes().stream()
+                            .allMatch(node -> address.nodeId().compareTo(node.getNodeId()) <= 0)));
+        }
+        commits.setPrefetchListener(executor::warmFiles);
         DistributedWriter writeSplitter = scans.joinGroup(
                 commits,
                 executor.withoutColumnCache(general),

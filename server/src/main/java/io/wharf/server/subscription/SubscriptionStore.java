@@ -56,7 +56,6 @@ record SubscriptionStore(LocalSession session) {
                 CREATE TABLE IF NOT EXISTS pg_wharf.subscription_progress (
                     id bigint PRIMARY KEY, revision bigint, position bigint, source_micros bigint, apply_micros bigint,
                     last_error text, apply_error_count bigint, copy_error_count bigint)""");
-        
     }
 
     List<Entry> listEntries() {
