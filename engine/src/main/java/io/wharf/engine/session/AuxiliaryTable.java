@@ -68,8 +68,9 @@ final class AuxiliaryTable {
     }
 
     boolean isOwnDuplicateKey(WharfException error) {
+        WharfException.Subject subject = error.getSubject();
         return error.getSqlState() == SqlState.UNIQUE_VIOLATION
-                && error.getSubject() instanceof WharfException.Subject subject
+                && subject != null
                 && subject.tableName().equals(unqualifiedName);
     }
 

@@ -8,13 +8,8 @@ import io.wharf.commit.Rebaser;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.ColumnDefinition;
-import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
-import io.wharf.data.SchemaChange;
-import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
-import io.wharf.data.ViewDefinition;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.engine.settings.SessionSettings;
@@ -29,29 +24,18 @@ import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Command.IsolationLevel;
-import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.DatabaseState;
-import io.wharf.table.state.TableVersion;
 import io.wharf.table.write.TableErrors;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
 public final class Transaction {
-    /** The SQLSTATE classes of the errors that depend on the rows and the catalog. */
-    private static final Set<String> STATEMENT_ERROR_CLASSES = Set.of("21", "22", "23", "2B", "3F", "42");
 
     /** Later statements free the rows that they have read, which no budget counts. */
     private static final int MAX_PREFETCHED_STATEMENT_COUNT = 64;
@@ -84,24 +68,14 @@ public final class Transaction {
     private boolean renewsSnapshot;
 
     private boolean snapshotExported;
-    /** The relations of LOCK TABLE, whose definitions no later snapshot may change. */
-    private final Set<Long> guardedRelationIds = new HashSet<>(0);
+    private final GuardedRelations guardedRelations = new GuardedRelations();
 
     private boolean stagedOnlyAccessEdits = true;
     private boolean stagedAccessEdit;
     private @Nullable Workspace workspace;
     private @Nullable WriteReservation reservation;
-    /** By table id, the committed version that the transaction first read. */
-    private final Map<Long, TableVersion> firstReadVersions = new HashMap<>(0);
-
-    /** The views that a SERIALIZABLE transaction has read, directly or through others. */
-    private final Set<ViewDefinition> readViews = new HashSet<>(0);
-
-    /** One write for each distinct set of privileges, also after the log is disabled. */
-    private final SequencedMap<List<?>, Runnable> roleChecks = new LinkedHashMap<>(0);
-
-    /** The size of {@link #roleChecks} at each savepoint. */
-    private final List<Integer> savedRoleCheckCounts = new ArrayList<>(0);
+    private final ReadSet reads = new ReadSet();
+    private final RoleChecks roleChecks = new RoleChecks();
 
     private final TransactionLog log;
     private final DeferredChecks deferredChecks = new DeferredChecks();
@@ -241,8 +215,7 @@ public final class Transaction {
 
     /** Lets the next statement take a new snapshot, unless the transaction has used a table. Call it after taking a lock. */
     public void renewUnreadSnapshot() {
-        renewsSnapshot =
-                workspace == null && firstReadVersions.isEmpty() && guardedRelationIds.isEmpty() && !snapshotExported;
+        renewsSnapshot = workspace == null && !reads.hasTables() && guardedRelations.isEmpty() && !snapshotExported;
     }
 
     /**
@@ -250,11 +223,7 @@ public final class Transaction {
      * relations' definitions or, with {@code guardsRows}, of their rows.
      */
     public void guardRelations(List<Long> relationIds, boolean guardsRows) {
-        SchemaCatalog catalog = takeSnapshot(true).getCatalog();
-        if (relationIds.stream().anyMatch(id -> catalog.findRelation(id).isEmpty())) {
-            throw createLockConflict();
-        }
-        guardedRelationIds.addAll(relationIds);
+        guardedRelations.addRelations(relationIds, takeSnapshot(true).getCatalog());
         if (guardsRows) {
             disableCatchUp("locked a table");
             disableCombining();
@@ -262,12 +231,6 @@ public final class Transaction {
             pinIsReferenced = true;
             relationIds.forEach(id -> workspace = getWorkspace().recordRead(id));
         }
-    }
-
-    private static WharfException createLockConflict() {
-        return new WharfException(
-                SqlState.SERIALIZATION_FAILURE,
-                "could not serialize access due to a concurrent change of a locked relation");
     }
 
     /** Returns the version of the current snapshot. */
@@ -321,22 +284,13 @@ public final class Transaction {
     }
 
     private void recordReads(BoundPlan plan, DatabaseState state) {
-        plan.getBoundStatement()
-                .readTableIds()
-                .forEach(tableId ->
-                        firstReadVersions.computeIfAbsent(tableId, _ -> TableVersion.findVersion(state, tableId)));
+        reads.recordTables(plan, state);
         if (isolationLevel == IsolationLevel.SERIALIZABLE) {
-            SchemaCatalog catalog = workspace != null && workspace.getBase() == state
-                    ? workspace.getSnapshot().getCatalog()
-                    : state.getCatalog();
-            plan.getBoundStatement().scannedRelations().forEach(relation -> recordViewReads(relation, catalog));
-        }
-    }
-
-    private void recordViewReads(RelationDefinition relation, SchemaCatalog catalog) {
-        if (relation instanceof ViewDefinition view && readViews.add(view)) {
-            view.dependencyIds()
-                    .forEach(id -> catalog.findRelation(id).ifPresent(source -> recordViewReads(source, catalog)));
+            reads.recordViews(
+                    plan,
+                    workspace != null && workspace.getBase() == state
+                            ? workspace.getSnapshot().getCatalog()
+                            : state.getCatalog());
         }
     }
 
@@ -377,7 +331,7 @@ public final class Transaction {
                             || sharesSnapshotWithWrites(endsTransaction));
             // The run may have bound another plan.
             disableCatchUpForSettings(statement.getPlan());
-            roleChecks.putIfAbsent(describeAccess(statement.getPlan()), statement.getRoleCheck());
+            roleChecks.addCheck(statement.getPlan(), statement.getRoleCheck());
             log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
             if (!endsTransaction) {
                 log.accountStatement(statement.getPlan(), statement.getScope(), statement.estimateBatchBytes());
@@ -389,11 +343,17 @@ public final class Transaction {
                     workspace == null || log.isEnabled() || !statement.isSmall() || changed.inheritsFromBase();
             workspace = changed;
         } catch (WharfException e) {
-            recordDuplicateKeyRead(statement, e);
+            if (pin != null
+                    && e.getSqlState() == SqlState.UNIQUE_VIOLATION
+                    && isolationLevel == IsolationLevel.SERIALIZABLE) {
+                reads.recordDuplicateKey(statement.getPlan(), getBase());
+            }
             throw e;
         } finally {
             recordReads(statement.getPlan());
-            recordValidationReads(statement);
+            if (pin != null && !savedChanges.isEmpty() && isolationLevel == IsolationLevel.SERIALIZABLE) {
+                reads.recordValidatedTables(statement.getPlan(), getBase());
+            }
             statement.getReservation().releaseBulkChanges();
             reservation = statement.getReservation().transferTo(reservation);
         }
@@ -413,7 +373,7 @@ public final class Transaction {
             stagedOnlyAccessEdits = false;
             pinIsReferenced = true;
             disableCatchUpForSettings(plan);
-            roleChecks.putIfAbsent(describeAccess(plan), statement.getScope()::checkCurrentRoles);
+            roleChecks.addCheck(plan, statement.getScope()::checkCurrentRoles);
             log.addLocks(statement, getBase(), inBlock, System.nanoTime() - startNanos);
             log.accountStatement(plan, statement.getScope(), 0);
         } finally {
@@ -434,63 +394,6 @@ public final class Transaction {
                     - (savedChanges.isEmpty() ? 0 : savedBytes)
                     - getWorkspace().computeInlineBytes());
         }
-    }
-
-    /** Error 23505 tells the client about a row, and a rollback to a savepoint discards the write that would validate it. */
-    private void recordDuplicateKeyRead(WriteStatement statement, WharfException error) {
-        if (pin != null
-                && error.getSqlState() == SqlState.UNIQUE_VIOLATION
-                && isolationLevel == IsolationLevel.SERIALIZABLE) {
-            for (Write write : CommandQueries.listWrites(statement.getPlan().getCommand())) {
-                firstReadVersions.computeIfAbsent(
-                        write.table().id(), tableId -> TableVersion.findVersion(getBase(), tableId));
-            }
-        }
-    }
-
-    /** A new NOT NULL constraint or primary key tests all rows, and the client keeps the result after a rollback to a savepoint. */
-    private void recordValidationReads(WriteStatement statement) {
-        Command.ChangeSchema ddl =
-                CommandQueries.findSchemaChange(statement.getPlan().getCommand());
-        if (ddl == null || pin == null || savedChanges.isEmpty() || isolationLevel != IsolationLevel.SERIALIZABLE) {
-            return;
-        }
-        for (SchemaChange change : ddl.changes()) {
-            if (change instanceof SchemaChange.AlterRelation(TableDefinition altered)
-                    && getBase().getCatalog().findRelation(altered.id()).orElse(null)
-                            instanceof TableDefinition original
-                    && addsConstraint(original, altered)) {
-                firstReadVersions.computeIfAbsent(
-                        altered.id(), tableId -> TableVersion.findVersion(getBase(), tableId));
-            }
-        }
-    }
-
-    private static boolean addsConstraint(TableDefinition original, TableDefinition altered) {
-        return !listKeyColumnIds(altered).equals(listKeyColumnIds(original))
-                || altered.columns().stream()
-                        .filter(ColumnDefinition::notNull)
-                        .anyMatch(column ->
-                                original.columns().stream().noneMatch(old -> old.id() == column.id() && old.notNull()));
-    }
-
-    private static List<Integer> listKeyColumnIds(TableDefinition table) {
-        return table.primaryKey().stream()
-                .map(index -> table.columns().get(index).id())
-                .toList();
-    }
-
-    private static List<?> describeAccess(BoundPlan plan) {
-        if (plan.getCommand() instanceof Command.LockingQuery query) {
-            return List.of(query.tables(), plan.getBoundStatement().scannedRelations());
-        }
-        return plan.getCommand() instanceof Write write
-                ? List.of(
-                        write.kind(),
-                        write.repeatPolicy(),
-                        write.table().id(),
-                        plan.getBoundStatement().readTableIds())
-                : List.of(plan);
     }
 
     /** Later statements keep the settings with which they started, so another run could not pass a new value to them. */
@@ -524,7 +427,7 @@ public final class Transaction {
         log.fixResults();
         pinIsReferenced = true;
         savedChanges.add(workspace);
-        savedRoleCheckCounts.add(roleChecks.size());
+        roleChecks.addSavepoint();
         savedBytes = reservation == null ? 0 : reservation.getAcquiredBytes();
     }
 
@@ -532,16 +435,14 @@ public final class Transaction {
     void releaseSavepoints(int firstIndex, boolean wasReadOnly) {
         readOnly = wasReadOnly;
         savedChanges.subList(firstIndex, savedChanges.size()).clear();
-        savedRoleCheckCounts.subList(firstIndex, savedRoleCheckCounts.size()).clear();
+        roleChecks.releaseSavepoints(firstIndex);
     }
 
     void restoreChanges(int savepointIndex, boolean wasReadOnly) {
         disableCatchUp("rolled back to a savepoint");
         releaseSavepoints(savepointIndex + 1, wasReadOnly);
         workspace = savedChanges.get(savepointIndex);
-        while (roleChecks.size() > savedRoleCheckCounts.get(savepointIndex)) {
-            roleChecks.pollLastEntry();
-        }
+        roleChecks.restoreSavepoint(savepointIndex);
     }
 
     public void commitChanges() {
@@ -549,7 +450,7 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
-        roleChecks.values().forEach(Runnable::run);
+        roleChecks.runChecks();
         if (deferredChecks.hasPendingChecks() && canAdvanceSnapshot()) {
             advanceSnapshot(true);
         }
@@ -569,7 +470,7 @@ public final class Transaction {
             if (inBlock) {
                 staged.checkPreconditions(getBase());
             }
-            workspace = translateErrors(() -> log.rerunWrites(getWorkspace()), isImplicitWriteBatch());
+            workspace = RerunErrors.translateErrors(() -> log.rerunWrites(getWorkspace()), isImplicitWriteBatch());
         }
         commitWorkspace(addReads(workspace), this::rebaseCommit);
     }
@@ -577,7 +478,7 @@ public final class Transaction {
     /** Commits the changes, of which there are some, together with the decision that makes {@code pending} take effect. */
     public void commitWithPolicy(PendingPolicy pending) {
         committing = true;
-        roleChecks.values().forEach(Runnable::run);
+        roleChecks.runChecks();
         Rebaser rebaser = (changes, newer) -> {
             Workspace rebased = rebaseCommit(changes, newer);
             return pending.id()
@@ -620,9 +521,9 @@ public final class Transaction {
     void releaseResources() {
         pastVersions.releasePins();
         log.disableLog("has ended");
-        firstReadVersions.clear();
+        reads.clearTables();
         savedChanges.clear();
-        roleChecks.clear();
+        roleChecks.clearChecks();
         olderSnapshots.releasePins();
         if (pin != null) {
             pin.close();
@@ -668,38 +569,15 @@ public final class Transaction {
             throw conflict.getCause() instanceof WharfException cause ? cause : conflict;
         }
         pinIsReferenced = true;
-        Workspace caughtUp = translateErrors(() -> log.catchUp(newer, conflict, committing), restarts);
+        Workspace caughtUp = RerunErrors.translateErrors(() -> log.catchUp(newer, conflict, committing), restarts);
         if (stagedAccessEdit && !restarts) {
-            requireSameDrops(changes, caughtUp);
+            RerunErrors.requireSameDrops(changes, caughtUp);
         }
         if (restarts) {
-            firstReadVersions.clear();
+            reads.clearTables();
             log.getWrites().forEach(statement -> recordReads(statement.getPlan(), newer));
         }
         return addReads(caughtUp);
-    }
-
-    /** DROP OWNED finds its relations in each run. Throws 40001 if {@code caughtUp} drops one that {@code changes} did not. */
-    private static void requireSameDrops(Workspace changes, Workspace caughtUp) {
-        if (!changes.listDroppedIds().containsAll(caughtUp.listDroppedIds())) {
-            throw new WharfException(
-                    SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
-        }
-    }
-
-    /** An error of a statement that has succeeded before is a conflict. After a restart, only a changed result type is. */
-    private static Workspace translateErrors(Supplier<Workspace> rerun, boolean restarts) {
-        try {
-            return rerun.get();
-        } catch (WharfException e) {
-            String errorClass = e.getSqlState().getCode().substring(0, 2);
-            throw errorClass.equals("0A") || (!restarts && STATEMENT_ERROR_CLASSES.contains(errorClass))
-                    ? new WharfException(
-                            SqlState.SERIALIZATION_FAILURE,
-                            "could not serialize access due to a concurrent change: " + e.getMessage(),
-                            e)
-                    : e;
-        }
     }
 
     private boolean commitCombined(WriteStatement statement) {
@@ -735,7 +613,7 @@ public final class Transaction {
                     return changed;
                 }
             } catch (WharfException e) {
-                if (!STATEMENT_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+                if (!RerunErrors.dependsOnSnapshot(e)) {
                     throw e;
                 }
             }
@@ -748,14 +626,8 @@ public final class Transaction {
     private void advanceSnapshot(boolean confirmHead) {
         PinnedSnapshot newPin = database.acquireSnapshot(confirmHead);
         renewsSnapshot = false;
-        for (long relationId : guardedRelationIds) {
-            if (!getBase()
-                    .getCatalog()
-                    .findRelation(relationId)
-                    .equals(newPin.getState().getCatalog().findRelation(relationId))) {
-                newPin.close();
-                throw createLockConflict();
-            }
+        if (pin != null) {
+            guardedRelations.checkUnchanged(pin.getState(), newPin);
         }
         boolean retainsTooMuch = false;
         if (pin != null && pin.getState() == newPin.getState()) {
@@ -779,7 +651,7 @@ public final class Transaction {
                 olderSnapshots.releasePins();
             }
         } else if (workspace.getBase() != getBase()) {
-            workspace = rebaseChanges(workspace.guardDiscardedData(firstReadVersions, true), getBase(), false);
+            workspace = rebaseChanges(reads.guardDiscardedData(workspace, true), getBase(), false);
         }
         if (retainsTooMuch) {
             log.releaseSnapshots();
@@ -794,7 +666,7 @@ public final class Transaction {
         }
         pinIsReferenced = true;
         try {
-            return changes.guardDiscardedData(firstReadVersions, true).rebase(getBase());
+            return reads.guardDiscardedData(changes, true).rebase(getBase());
         } catch (WharfException _) {
             return changes;
         }
@@ -810,16 +682,8 @@ public final class Transaction {
 
     /** Adds the tables that must be unchanged at the commit. An autocommit DROP or TRUNCATE has none, so it cannot starve. */
     private Workspace addReads(Workspace changes) {
-        Workspace result = changes.guardDiscardedData(
-                firstReadVersions, !isImplicitWriteBatch() || log.getWrites().size() > 1);
-        if (isolationLevel == IsolationLevel.SERIALIZABLE) {
-            for (long tableId : firstReadVersions.keySet()) {
-                result = result.recordRead(tableId);
-            }
-            for (ViewDefinition view : readViews) {
-                result = result.recordRead(view.id());
-            }
-        }
-        return result;
+        Workspace result = reads.guardDiscardedData(
+                changes, !isImplicitWriteBatch() || log.getWrites().size() > 1);
+        return isolationLevel == IsolationLevel.SERIALIZABLE ? reads.guardAllReads(result) : result;
     }
 }
