@@ -13,6 +13,7 @@
   <properties>
     <!-- The simulation schedules virtual threads itself, and abandons those of crashed nodes to the garbage collector. -->
     <wharf.extraTestArguments>--add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false -Dwharf.version=${project.version}</wharf.extraTestArguments>
+    <wharf.clusterForkCount>1</wharf.clusterForkCount>
   </properties>
 
   <dependencies>
@@ -48,4 +49,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${wharf.clusterForkCount}</forkCount>
+          <!-- The differential tests take longest, so they come first. -->
+          <runOrder>alphabetical</runOrder>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
