@@ -15,6 +15,7 @@ public enum FormatFeature {
     LARGE_NUMERICS(3, "a numeric with more than 18 integer digits and no declared precision"),
     ENCODED_TYPES(3, "a column of a network address or range type"),
     PARTIAL_ROWS(3, "a partial row"),
+    BASE_FENCE(4, "fencing the bases of partial rows"),
     CONSOLE_PORTS(3, "the port of a console in a node report"),
     SUBSCRIPTIONS(3, "a subscription"),
     ICEBERG_TABLES(3, "publishing a table for Iceberg readers"),

@@ -12,6 +12,7 @@ import io.wharf.table.state.DatabaseState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,6 +92,30 @@ class PartialUpdateTest extends EngineTestBase {
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void rerunsABulkUpdateThatSpansVacuum() {
+        Set<String> erasedKeys = listDataFileKeys();
+        remote.execute("BEGIN");
+        remote.execute("UPDATE parcels SET c7 = c7 + 1 WHERE id > 1");
+        remote.execute("UPDATE parcels SET c8 = c7 WHERE id > 2");
+        local.execute("DELETE FROM parcels WHERE id = 1");
+        local.execute("VACUUM FULL parcels");
+        remote.execute("COMMIT");
+
+        assertThat(listDataFileKeys()).doesNotContainAnyElementsOf(erasedKeys);
+        assertThat(remote.query("SELECT c7, c8, c99 FROM parcels WHERE id <= 3 ORDER BY id"))
+                .containsExactly("10|10|101", "11|11|102");
+    }
+
+    private Set<String> listDataFileKeys() {
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            return pin.getState().listObjects().stream()
+                    .map(object -> object.getKey())
+                    .filter(key -> key.endsWith(".parquet"))
+                    .collect(Collectors.toSet());
         }
     }
 

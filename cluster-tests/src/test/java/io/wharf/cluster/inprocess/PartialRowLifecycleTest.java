@@ -1,6 +1,7 @@
 package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
@@ -8,7 +9,6 @@ import com.google.common.primitives.Longs;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.MaintenanceService;
 import io.wharf.maintenance.backup.BackupRestorer;
@@ -20,6 +20,7 @@ import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.write.Workspace;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,16 +170,18 @@ class PartialRowLifecycleTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the objects after VACUUM FULL")
     void erasesTheBaseOfABulkUpdateThatSpansVacuum() {
         counters.putRange(10, 20_000, 5);
         try (PinnedSnapshot pin = counters.acquireSnapshot();
                 InProcessEngine engine = new InProcessEngine(node)) {
-            Workspace workspace = CounterTable.stagePartialUpdate(
-                    Workspace.begin(pin.getState()), LongStream.range(2, 20_010).toArray(), null);
+            Function<DatabaseState, Workspace> runUpdate = state -> CounterTable.stagePartialUpdate(
+                    Workspace.begin(state), LongStream.range(2, 20_010).toArray(), null);
+            Workspace workspace = runUpdate.apply(pin.getState());
             counters.putCounter(1, 1);
             engine.executeString(DATABASE, "VACUUM FULL counters");
-            counters.commitWorkspace(workspace);
+            assertThatThrownBy(() -> counters.commitWorkspace(workspace))
+                    .hasMessageContaining("concurrent VACUUM FULL");
+            var _ = counters.database.commitTransaction(workspace, (_, newer) -> runUpdate.apply(newer));
         }
         try (PinnedSnapshot pin = counters.acquireSnapshot()) {
             assertThat(pin.getState().listObjects())

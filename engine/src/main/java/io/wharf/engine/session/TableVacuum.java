@@ -4,6 +4,7 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -14,6 +15,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.partial.BaseUsage;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +24,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** VACUUM FULL: rewrites each segment that may hold a deleted row or a dropped column. It conflicts with no write. */
+/** VACUUM FULL: rewrites each segment that may hold a deleted row or a dropped column. It blocks no write. */
 final class TableVacuum {
     private final SessionState session;
     private final Database database;
@@ -91,14 +93,42 @@ final class TableVacuum {
             BaseUsage usage = new BaseUsage(table);
             return segment -> usage.listRetiredBases(segment).stream().anyMatch(key -> isOlder(key, sealVersion));
         };
-        while (inspectTable(
-                tableId, version, table -> table.getSegments().stream().anyMatch(keepsOldBase.apply(table)))) {
-            version = rewriteSegments(
-                    tableId,
-                    database.commitRewrite(Changes.createFinalizePartialRows(tableId)),
-                    table -> keepsOldBase
-                            .apply(table)
-                            .and(segment -> !(segment.data() instanceof MemoryRows rows) || rows.isSealed()));
+        while (true) {
+            long nextBulkId;
+            boolean hasOldBases;
+            try (PinnedSnapshot pin = database.acquireSnapshot(version, false)) {
+                TableState table = pin.getState().getTableState(tableId);
+                version = pin.getState().getVersion();
+                nextBulkId = getNextBulkId(table);
+                hasOldBases = table.getSegments().stream().anyMatch(keepsOldBase.apply(table));
+            }
+            if (hasOldBases) {
+                version = rewriteSegments(
+                        tableId,
+                        database.commitRewrite(Changes.createFinalizePartialRows(tableId)),
+                        table -> keepsOldBase
+                                .apply(table)
+                                .and(segment -> !(segment.data() instanceof MemoryRows rows) || rows.isSealed()));
+                continue;
+            }
+            version = fenceBases(tableId, version);
+            // A bulk write that committed before the fence may have restored an old base.
+            if (inspectTable(tableId, version, TableVacuum::getNextBulkId) == nextBulkId) {
+                return;
+            }
+        }
+    }
+
+    private static long getNextBulkId(TableSnapshot table) {
+        return ((TableState) table).getCounters().nextBulkId();
+    }
+
+    /** Makes the running writes with partial files from before {@code minVersion} run again. Returns the version of the fence. */
+    private long fenceBases(long tableId, long minVersion) {
+        try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
+            return pin.getState().getStorage().getClusterFormat().allowsFeature(FormatFeature.BASE_FENCE)
+                    ? database.commitRewrite(Changes.createBaseFence(tableId, minVersion))
+                    : minVersion;
         }
     }
 

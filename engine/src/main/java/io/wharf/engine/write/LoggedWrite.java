@@ -113,6 +113,9 @@ public final class LoggedWrite implements LoggedStatement {
                     SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
         }
         Write write = CommandQueries.findWrite(command);
+        if (run != null && run.after.inheritsErasedFiles(before.getBase())) {
+            releaseSnapshot();
+        }
         if (copiedRows != null && (rebound || UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged))) {
             copiedRows = null;
         } else if (write != null

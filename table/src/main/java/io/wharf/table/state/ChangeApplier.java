@@ -26,8 +26,10 @@ import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
 public final class ChangeApplier {
@@ -50,13 +52,20 @@ public final class ChangeApplier {
             state = table == null ? state : state.withTable(table.sealChunks());
         }
         for (long tableId : changes.getFinalizedTableIdsList()) {
-            TableState table = state.findTableState(tableId);
-            if (table != null) {
-                state = state.withTable(
-                        table.withCounters(table.getCounters().finalizePartialRows(), table.getChangeCount()));
-            }
+            state = updateCounters(state, tableId, RowIdCounters::finalizePartialRows);
+        }
+        for (Map.Entry<Long, Long> fence : changes.getMinBaseVersionsMap().entrySet()) {
+            state = updateCounters(state, fence.getKey(), counters -> counters.raiseMinBaseVersion(fence.getValue()));
         }
         return state;
+    }
+
+    private static DatabaseState updateCounters(
+            DatabaseState state, long tableId, UnaryOperator<RowIdCounters> update) {
+        TableState table = state.findTableState(tableId);
+        return table == null
+                ? state
+                : state.withTable(table.withCounters(update.apply(table.getCounters()), table.getChangeCount()));
     }
 
     static DatabaseState applySchemaChanges(DatabaseState state, TransactionChanges changes) {

@@ -29,6 +29,7 @@ public final class ChangeValidator {
     public static final String CONCURRENT_SCHEMA_CHANGE = "concurrent schema change";
     public static final String CONCURRENT_UPDATE = "concurrent update";
     public static final String CONCURRENT_INSERT = "concurrent insert of the same key";
+    public static final String CONCURRENT_VACUUM = "concurrent VACUUM FULL";
     private static final String STALE_READ = "read/write dependencies among transactions";
     private static final ChangeCheck VALID = new ChangeCheck.Valid();
     private static final ChangeCheck REVALIDATE = new ChangeCheck.Revalidate();
@@ -61,6 +62,9 @@ public final class ChangeValidator {
         }
         for (TableWrite write : changes.getWritesList()) {
             TableState committed = state.findTableState(write.getTableId());
+            if (committed != null && committed.getCounters().fencesAnyVersion(write.getBaseVersionsList())) {
+                return new ChangeCheck.Conflict(CONCURRENT_VACUUM);
+            }
             if (committed != null
                     && committed.getChangeCount() != write.getValidated().getChangeCount()) {
                 ChangeCheck check = checkWrite(state.getStorage(), altered.getTableState(write.getTableId()), write);

@@ -1,11 +1,14 @@
 package io.wharf.table.state;
 
 import io.wharf.table.RowIdSpace;
+import java.util.Collection;
+import java.util.Collections;
 
 /**
  * The next row id of each {@link RowIdSpace} of one table.
  *
  * @param endFinalPartialId an update replaces a partial row with a lower id by a complete one, and so releases its base
+ * @param minBaseVersion no new partial file may take its bases from an older version, whose files may hold erased values
  */
 public record RowIdCounters(
         long nextInlineId,
@@ -13,14 +16,16 @@ public record RowIdCounters(
         long nextPartialId,
         long nextBulkId,
         long nextStagedId,
-        long endFinalPartialId) {
+        long endFinalPartialId,
+        long minBaseVersion) {
     static final RowIdCounters INITIAL = new RowIdCounters(
             RowIdSpace.INLINE.firstId,
             RowIdSpace.UPDATED.firstId,
             RowIdSpace.PARTIAL.firstId,
             RowIdSpace.BULK.firstId,
             RowIdSpace.STAGED.firstId,
-            RowIdSpace.PARTIAL.firstId);
+            RowIdSpace.PARTIAL.firstId,
+            0);
 
     public long getNextId(RowIdSpace space) {
         return switch (space) {
@@ -39,7 +44,8 @@ public record RowIdCounters(
                 space == RowIdSpace.PARTIAL ? nextId : nextPartialId,
                 space == RowIdSpace.BULK ? nextId : nextBulkId,
                 space == RowIdSpace.STAGED ? nextId : nextStagedId,
-                endFinalPartialId);
+                endFinalPartialId,
+                minBaseVersion);
     }
 
     RowIdCounters advanceCounter(RowIdSpace space, int rowCount) {
@@ -47,7 +53,23 @@ public record RowIdCounters(
     }
 
     RowIdCounters finalizePartialRows() {
-        return new RowIdCounters(nextInlineId, nextUpdatedId, nextPartialId, nextBulkId, nextStagedId, nextPartialId);
+        return new RowIdCounters(
+                nextInlineId, nextUpdatedId, nextPartialId, nextBulkId, nextStagedId, nextPartialId, minBaseVersion);
+    }
+
+    RowIdCounters raiseMinBaseVersion(long version) {
+        return new RowIdCounters(
+                nextInlineId,
+                nextUpdatedId,
+                nextPartialId,
+                nextBulkId,
+                nextStagedId,
+                endFinalPartialId,
+                Math.max(minBaseVersion, version));
+    }
+
+    public boolean fencesAnyVersion(Collection<Long> baseVersions) {
+        return !baseVersions.isEmpty() && Collections.min(baseVersions) < minBaseVersion;
     }
 
     public boolean isFinalPartialId(long rowId) {

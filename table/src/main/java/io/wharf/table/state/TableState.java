@@ -72,7 +72,8 @@ public final class TableState implements TableSnapshot {
                 RowIdSpace.PARTIAL.firstId + stored.getPartialRowCount(),
                 stored.getNextBulkRowId(),
                 RowIdSpace.STAGED.firstId,
-                RowIdSpace.PARTIAL.firstId + stored.getFinalPartialRowCount());
+                RowIdSpace.PARTIAL.firstId + stored.getFinalPartialRowCount(),
+                stored.getMinBaseVersion());
     }
 
     public TableCounters encodeCounters() {
@@ -82,6 +83,7 @@ public final class TableState implements TableSnapshot {
                 .setUpdatedRowCount(counters.nextUpdatedId() - RowIdSpace.UPDATED.firstId)
                 .setPartialRowCount(counters.nextPartialId() - RowIdSpace.PARTIAL.firstId)
                 .setFinalPartialRowCount(counters.endFinalPartialId() - RowIdSpace.PARTIAL.firstId)
+                .setMinBaseVersion(counters.minBaseVersion())
                 .setNextBulkRowId(counters.nextBulkId())
                 .build();
     }

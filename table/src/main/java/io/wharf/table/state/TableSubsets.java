@@ -99,7 +99,8 @@ public final class TableSubsets {
                                 RowIdSpace.PARTIAL.endId,
                                 RowIdSpace.BULK.endId,
                                 nextStagedId,
-                                RowIdSpace.PARTIAL.firstId),
+                                RowIdSpace.PARTIAL.firstId,
+                                0),
                         0);
     }
 

@@ -47,6 +47,11 @@ public final class Changes {
         return finishCommit(createBuilder().addSealedTableIds(tableId).addFinalizedTableIds(tableId));
     }
 
+    /** Returns the commit after which a write conflicts if its partial files inherit from a version of the table before {@code minVersion}. */
+    public static TransactionChanges createBaseFence(long tableId, long minVersion) {
+        return createBuilder().putMinBaseVersions(tableId, minVersion).build();
+    }
+
     /**
      * Writes the live rows of {@code segments} to new files, and returns the commit that replaces them. It conflicts only
      * if the table is altered, truncated or dropped, or another rewrite takes one of the segments. After 53100, it deletes its files.

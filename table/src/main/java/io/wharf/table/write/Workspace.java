@@ -121,6 +121,20 @@ public final class Workspace {
                 .anyMatch(staged -> staged.baseVersions().contains(base.getVersion()));
     }
 
+    /** Returns whether an uploaded partial file may inherit from a file that a VACUUM FULL up to {@code state} has erased. */
+    public boolean inheritsErasedFiles(DatabaseState state) {
+        for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
+            TableState committed = state.findTableState(entry.getKey());
+            if (committed != null
+                    && committed.getCounters().fencesAnyVersion(entry.getValue().baseVersions())
+                    && view.getTableState(entry.getKey()).listSegments(RowIdSpace.STAGED).stream()
+                            .anyMatch(segment -> segment.getRows() instanceof StoredFile file && file.isPartial())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether the changes refer to uploaded files. */
     public boolean isBulk() {
         for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
@@ -333,6 +347,9 @@ public final class Workspace {
      * between. A conflict is error 40001; if another transaction inserted the same key, its cause is the 23505 error.
      */
     public Workspace rebase(DatabaseState newer) {
+        if (inheritsErasedFiles(newer)) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_VACUUM);
+        }
         if (newer == base) {
             return this;
         }
