@@ -8,9 +8,13 @@ import io.wharf.table.cache.FileScan;
 import io.wharf.table.partial.BaseRowReader;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Reads data files through the node's block cache. A file that storage no longer has is error 72000. */
 public interface DataFileCache {
+    /** The most bytes of pages that {@link #startRowRead} fetches before its wait. */
+    int MAX_STARTED_READ_BYTES = 512 << 10;
+
     /** Returns how much a read of {@code columns} would fetch. It does not block, and is exact only if the file's footer is in the heap. */
     long estimateMissingBytes(DataFile file, List<ColumnDefinition> columns);
 
@@ -36,6 +40,12 @@ public interface DataFileCache {
 
     /** Like {@link #readColumns}, for only the rows at {@code positions}, which ascend and may repeat. */
     RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions);
+
+    /**
+     * Returns the wait for {@link #readRows}, which decodes the rows. If they have few pages, the fetch starts now, so that one thread reads
+     * several files in one round trip.
+     */
+    Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions);
 
     /** Lets a cache of decoded columns serve the reads from which partial rows are assembled. */
     void setBaseRowReader(BaseRowReader reader);

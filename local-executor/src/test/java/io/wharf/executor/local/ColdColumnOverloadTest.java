@@ -70,7 +70,7 @@ class ColdColumnOverloadTest {
         try (MutatingDatabase database = new MutatingDatabase(directory, 1);
                 ColumnCache columns = new ColumnCache(
                         Reflection.newProxy(DataFileCache.class, (_, method, arguments) -> {
-                            readCount.addAndGet(method.getName().equals("readRows") ? 1 : 0);
+                            readCount.addAndGet(method.getName().equals("startRowRead") ? 1 : 0);
                             return method.invoke(database.getFileCache(), arguments);
                         }),
                         new ColumnCache.Settings(directory.resolve("columns"), 1 << 30, 1 << 26, Duration.ZERO))) {
@@ -104,7 +104,7 @@ class ColdColumnOverloadTest {
 
     private static DataFileCache blockReads(DataFileCache files, CountDownLatch readsResume) {
         return Reflection.newProxy(DataFileCache.class, (_, method, arguments) -> {
-            if (Set.of("readRows", "openColumn").contains(method.getName())) {
+            if (Set.of("startRowRead", "openColumn").contains(method.getName())) {
                 readsResume.await();
             }
             return method.invoke(files, arguments);

@@ -7,6 +7,7 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.proto.Value;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -85,7 +86,9 @@ public final class BlobFormat {
             int length = Math.min(BLOCK_BYTES, contentLength - i * BLOCK_BYTES);
             int offset = i * ENCODED_BLOCK_BYTES;
             System.arraycopy(data.array(), i * BLOCK_BYTES, data.array(), offset, length);
-            data.putInt(offset + length, computeChecksum(blocks, i, data.slice(offset, length)));
+            data.putInt(
+                    offset + length,
+                    computeChecksum(blocks, i, UnsafeByteOperations.unsafeWrap(data.array(), offset, length)));
         }
         return blocks.toBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(data.array()))
@@ -97,43 +100,52 @@ public final class BlobFormat {
         if (blocks.getData().size() != getEncodedLength(blocks)) {
             return false;
         }
-        ByteBuffer data = blocks.getData().asReadOnlyByteBuffer().slice();
         for (int i = 0; i < blocks.getBlockCount(); i++) {
-            ByteBuffer block = sliceBlock(data, i);
-            if (data.getInt(i * ENCODED_BLOCK_BYTES + block.remaining()) != computeChecksum(blocks, i, block)) {
+            ByteString block = sliceBlock(blocks.getData(), i);
+            int checksumOffset = i * ENCODED_BLOCK_BYTES + block.size();
+            if (blocks.getData()
+                            .substring(checksumOffset, checksumOffset + Integer.BYTES)
+                            .asReadOnlyByteBuffer()
+                            .getInt()
+                    != computeChecksum(blocks, i, block)) {
                 return false;
             }
         }
         return true;
     }
 
+    /** Returns the content of {@code blocks}, without copying it. */
+    public static ByteString sliceContent(BlobBlocks blocks) {
+        return ByteString.copyFrom(IntStream.range(0, blocks.getBlockCount())
+                .mapToObj(index -> sliceBlock(blocks.getData(), index))
+                .toList());
+    }
+
     /** Copies the content of {@code blocks} that lies in {@code target}, whose index 0 is {@code targetOffset} in the blob. */
     public static void decodeBlocks(BlobBlocks blocks, long targetOffset, ByteBuffer target) {
-        ByteBuffer data = blocks.getData().asReadOnlyByteBuffer().slice();
-        for (int i = 0; i < blocks.getBlockCount(); i++) {
-            ByteBuffer block = sliceBlock(data, i);
-            long blockIndex = (blocks.getFirstBlock() + i) * BLOCK_BYTES - targetOffset;
-            long start = Math.max(0, blockIndex);
-            long end = Math.min(target.limit(), blockIndex + block.remaining());
-            if (start < end) {
-                target.put((int) start, block, (int) (start - blockIndex), (int) (end - start));
-            }
+        long contentIndex = blocks.getFirstBlock() * BLOCK_BYTES - targetOffset;
+        long start = Math.max(0, contentIndex);
+        long end = Math.min(target.limit(), contentIndex + getContentLength(blocks));
+        if (start < end) {
+            sliceContent(blocks)
+                    .substring((int) (start - contentIndex), (int) (end - contentIndex))
+                    .copyTo(target.slice((int) start, (int) (end - start)));
         }
     }
 
-    private static ByteBuffer sliceBlock(ByteBuffer data, int index) {
+    private static ByteString sliceBlock(ByteString data, int index) {
         int offset = index * ENCODED_BLOCK_BYTES;
-        return data.slice(offset, Math.min(BLOCK_BYTES, data.limit() - offset - Integer.BYTES));
+        return data.substring(offset, Math.min(offset + BLOCK_BYTES, data.size() - Integer.BYTES));
     }
 
-    private static int computeChecksum(BlobBlocks blocks, int index, ByteBuffer block) {
+    private static int computeChecksum(BlobBlocks blocks, int index, ByteString block) {
         ByteString blobId = blocks.getBlobId();
         CRC32C checksum = new CRC32C();
         checksum.update(ByteBuffer.allocate(blobId.size() + Long.BYTES)
                 .put(blobId.toByteArray())
                 .putLong(blocks.getFirstBlock() + index)
                 .array());
-        checksum.update(block);
+        ChecksumOutput.updateChecksum(checksum, block);
         return (int) checksum.getValue();
     }
 }

@@ -290,9 +290,9 @@ public class PaxosObjectStore implements ObjectStore {
             for (BlobBlocks chunk : new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
                     .tryReadChunks(chunks, timeoutNanos)) {
                 Range range = ranges.get(contents.size());
-                ByteBuffer content = ByteBuffer.allocate(range.length());
-                BlobFormat.decodeBlocks(chunk, range.offset(), content);
-                contents.add(UnsafeByteOperations.unsafeWrap(content.array()));
+                contents.add(BlobFormat.sliceContent(chunk)
+                        .substring((int) (range.offset() % BlobFormat.BLOCK_BYTES))
+                        .substring(0, range.length()));
             }
             if (contents.size() == ranges.size()
                     && chosen.shard().getEnvironment().getTimeNanos() - startNanos < RECENT_REPLICA_TIMEOUT_NANOS / 2) {

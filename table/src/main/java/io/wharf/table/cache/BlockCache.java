@@ -3,6 +3,7 @@ package io.wharf.table.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import io.wharf.common.FutureResults;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -17,7 +18,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's cache of stored objects, by aligned block, on its disk. Every read is verified, and fetches the blocks that are
+ * A node's cache of stored objects, by aligned block, on its disk and, for lookups, in the heap. Every read is verified, and fetches the blocks that are
  * absent or damaged. Checksums and parsed footers are in the heap. See journal/block-cache.md. Thread-safe.
  */
 public final class BlockCache implements ObjectReader, AutoCloseable {
@@ -47,6 +48,8 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
 
     private final ObjectTransfers transfers;
     private final BlockDirectory directory;
+    private final HeapBlocks heapBlocks;
+    private final LookupBlockWriter lookupWriter;
     private final BlockFetcher fetcher;
     private final SharedLoads<String, BlockChecksums> checksumLoads = new SharedLoads<>();
     private final MemoryLimiter prefetchMemory = new MemoryLimiter(MemoryUse.READ_AHEAD);
@@ -60,20 +63,82 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     /** Keeps the blocks that an earlier process has left in {@code path}. */
     public BlockCache(ObjectTransfers transfers, Path path, long capacityBytes) {
         this.transfers = transfers;
-        directory = new BlockDirectory(path, capacityBytes);
-        fetcher = new BlockFetcher(transfers, directory);
+        heapBlocks = new HeapBlocks(capacityBytes);
+        directory = new BlockDirectory(path, capacityBytes, heapBlocks::getSizeBytes);
+        lookupWriter = new LookupBlockWriter(directory);
+        fetcher = new BlockFetcher(transfers, directory, heapBlocks, lookupWriter);
     }
 
     @Override
-    public List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges) {
-        return readRanges(object, ranges, ReadKind.LOOKUP);
+    public Supplier<List<ByteBuffer>> startRead(ObjectReference object, List<ByteRange> ranges) {
+        Supplier<BlockContents> contents = startLookup(object, ranges, ReadKind.LOOKUP);
+        return () -> contents.get().readRanges(ranges);
+    }
+
+    @Override
+    public <T> Supplier<T> startAfterMetadata(ObjectReference object, Class<?> type, Supplier<Supplier<T>> start) {
+        if (findMetadata(object, type) != null) {
+            return start.get();
+        }
+        Supplier<Supplier<T>> started = transfers.startCancellableRead(
+                () -> CompletableFuture.supplyAsync(ReadStatistics.propagateScope(start), Thread::startVirtualThread));
+        return () -> started.get().get();
+    }
+
+    /** Starts the fetch of the missing blocks of {@code ranges}, and returns the cancellable wait for all of their blocks. */
+    Supplier<BlockContents> startLookup(ObjectReference object, List<ByteRange> ranges, ReadKind kind) {
+        ranges.forEach(range -> checkRange(object, range));
+        BitSet missing = Blocks.selectBlocks(ranges);
+        transfers.getStatistics().recordRead(Math.min(object.getSizeBytes(), Blocks.countBytes(missing)));
+        BlockContents contents = new BlockContents();
+        for (int index = missing.nextSetBit(0); index >= 0; index = missing.nextSetBit(index + 1)) {
+            byte[] block = heapBlocks.findBlock(new BlockKey(object.getKey(), index));
+            if (block != null) {
+                contents.addBlock(index, block);
+                missing.clear(index);
+            }
+        }
+        BlockChecksums checksums = loadChecksums(object, kind);
+        CachedObject cached = missing.isEmpty() ? null : directory.findObject(object.getKey());
+        if (cached != null) {
+            missing.andNot(loadFromDisk(cached, checksums, cached.selectCachedBlocks(missing), contents));
+        }
+        return missing.isEmpty()
+                ? () -> contents
+                : transfers.startCancellableRead(() -> fetcher.startFetch(object, checksums, missing, kind, contents));
+    }
+
+    /** Adds those of {@code blocks} that are intact to {@code contents} and to the heap, and returns them. */
+    private BitSet loadFromDisk(CachedObject cached, BlockChecksums checksums, BitSet blocks, BlockContents contents) {
+        if (blocks.isEmpty()) {
+            return blocks;
+        }
+        cached.recordUse(blocks, ReadKind.LOOKUP);
+        List<ByteRange> ranges = Blocks.listRuns(blocks, 1, cached.getSizeBytes());
+        List<ByteBuffer> targets = ranges.stream()
+                .map(range -> ByteBuffer.allocate(range.length()))
+                .toList();
+        BitSet intact = cached.getFile().readRanges(checksums, blocks, ranges, targets);
+        intact.xor(blocks);
+        for (int rank = 0; rank < ranges.size(); rank++) {
+            int index = Blocks.getIndex(ranges.get(rank).offset());
+            if (intact.get(index)) {
+                contents.addBlock(index, targets.get(rank).array());
+                heapBlocks.addBlock(
+                        new BlockKey(cached.getKey(), index), targets.get(rank).array());
+            }
+        }
+        return intact;
     }
 
     List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges, ReadKind kind) {
+        if (kind != ReadKind.SCAN) {
+            return startLookup(object, ranges, kind).get().readRanges(ranges);
+        }
         List<ByteBuffer> targets = ranges.stream()
                 .map(range -> ByteBuffer.allocate(range.length()).order(ByteOrder.LITTLE_ENDIAN))
                 .toList();
-        copyRanges(object, ranges, targets, kind);
+        copyRanges(object, ranges, targets);
         return targets;
     }
 
@@ -112,7 +177,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     }
 
     public long getSizeBytes() {
-        return directory.getSizeBytes();
+        return directory.getSizeBytes() + heapBlocks.getSizeBytes();
     }
 
     /** Returns null if no block of the object is cached. */
@@ -128,6 +193,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
 
     /** Evicts the object, unless it is a mapped key index. */
     public void evictObject(String key) {
+        heapBlocks.evictObjects(Set.of(key));
         CachedObject cached = directory.findObject(key);
         if (cached != null && !directory.isMapped(cached)) {
             directory.evictObject(cached);
@@ -136,11 +202,15 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
 
     /** Evicts the objects that storage no longer has, so that erased values leave this node's disk. */
     public void evictDeletedObjects() {
+        awaitWrites();
         // A key index or Bloom filter that was derived from an object has the object's key and a suffix.
-        TreeMap<String, List<String>> cacheKeysByObject = directory.listKeys().stream()
+        TreeMap<String, List<String>> cacheKeysByObject = Stream.concat(
+                        directory.listKeys().stream(), heapBlocks.listObjectKeys().stream())
                 .collect(Collectors.groupingBy(
                         key -> key.replaceFirst("(?s)[#\\[].*", ""), TreeMap::new, Collectors.toList()));
-        transfers.listAbsentKeys(cacheKeysByObject.navigableKeySet()).stream()
+        Set<String> absentKeys = Set.copyOf(transfers.listAbsentKeys(cacheKeysByObject.navigableKeySet()));
+        heapBlocks.evictObjects(absentKeys);
+        absentKeys.stream()
                 .flatMap(objectKey -> cacheKeysByObject.getOrDefault(objectKey, List.of()).stream())
                 .flatMap(key -> Stream.ofNullable(directory.findObject(key)))
                 .forEach(directory::evictObject);
@@ -148,7 +218,14 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
 
     @Override
     public void close() {
+        lookupWriter.close();
         directory.close();
+        heapBlocks.evictAllBlocks();
+    }
+
+    /** Waits until the disk has the blocks that it has admitted from earlier lookups. */
+    public void awaitWrites() {
+        lookupWriter.awaitWrites();
     }
 
     BlockDirectory getDirectory() {
@@ -163,20 +240,17 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     /** Like {@link #readRangesOnce}, for one range. */
     byte[] readBytes(ObjectReference object, ByteRange range) {
         byte[] content = new byte[range.length()];
-        copyRanges(object, List.of(range), List.of(ByteBuffer.wrap(content)), ReadKind.SCAN);
+        copyRanges(object, List.of(range), List.of(ByteBuffer.wrap(content)));
         return content;
     }
 
-    /** Fills each of {@code targets}, from index 0 to its limit, with the range of the same index. */
-    void copyRanges(ObjectReference object, List<ByteRange> ranges, List<ByteBuffer> targets, ReadKind kind) {
+    /** Fills each of {@code targets}, from index 0 to its limit, with the range of the same index, for a scan. */
+    void copyRanges(ObjectReference object, List<ByteRange> ranges, List<ByteBuffer> targets) {
         ranges.forEach(range -> checkRange(object, range));
-        BlockChecksums checksums = loadChecksums(object, kind);
+        BlockChecksums checksums = loadChecksums(object, ReadKind.SCAN);
         BitSet blocks = Blocks.selectBlocks(ranges);
         // The consecutive pages of a scan share blocks, which must not count as hits.
-        long sizeBytes = kind == ReadKind.SCAN
-                ? ranges.stream().mapToLong(ByteRange::length).sum()
-                : Blocks.countBytes(blocks);
-        recordRead(object, blocks, sizeBytes, kind);
+        recordRead(object, blocks, ranges.stream().mapToLong(ByteRange::length).sum(), ReadKind.SCAN);
         CachedObject cached = directory.findObject(object.getKey());
         BitSet missing = cached == null
                 ? blocks
@@ -184,18 +258,12 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         if (missing.isEmpty()) {
             return;
         }
-        Map<Integer, ByteBuffer> contents =
-                transfers.readCancellably(() -> fetcher.fetchBlocks(object, checksums, missing, kind));
+        BlockContents contents = transfers
+                .startCancellableRead(
+                        () -> fetcher.startFetch(object, checksums, missing, ReadKind.SCAN, new BlockContents()))
+                .get();
         for (int index = 0; index < ranges.size(); index++) {
-            ByteRange range = ranges.get(index);
-            for (int block = Blocks.getIndex(range.offset());
-                    block < Blocks.countBlocks(range.getEndOffset());
-                    block++) {
-                ByteBuffer content = contents.get(block);
-                if (content != null) {
-                    Blocks.copyOverlap(content, (long) block * Blocks.BLOCK_BYTES, targets.get(index), range.offset());
-                }
-            }
+            contents.copyPresentBlocks(ranges.get(index), targets.get(index));
         }
     }
 
@@ -253,15 +321,19 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
                         object.getKey(), () -> cacheResult.apply(() -> fetchChecksums(object, kind))));
     }
 
-    /** Returns the number of blocks that were still missing. */
-    private int prefetchBatch(ObjectReference object, List<ByteRange> blocks, BooleanSupplier isAbandoned) {
+    /** Returns false if the batch was abandoned. */
+    private boolean prefetchBatch(ObjectReference object, List<ByteRange> blocks, BooleanSupplier isAbandoned) {
         BlockChecksums checksums = loadChecksums(object, ReadKind.SCAN);
         return prefetchMemory.runTask(
                 (long) blocks.size() * Blocks.BLOCK_BYTES,
-                () -> isAbandoned.getAsBoolean()
-                        ? 0
-                        : fetcher.fetchBlocks(object, checksums, selectMissingBlocks(object, blocks), ReadKind.SCAN)
-                                .size());
+                () -> !isAbandoned.getAsBoolean()
+                        && FutureResults.awaitResult(fetcher.startFetch(
+                                        object,
+                                        checksums,
+                                        selectMissingBlocks(object, blocks),
+                                        ReadKind.SCAN,
+                                        new BlockContents())
+                                .thenApply(_ -> true)));
     }
 
     /** Returns null if the blocks that hold the checksums are absent or damaged. */
@@ -284,7 +356,10 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         boolean readsLargeObject =
                 !ObjectTrailer.hasTrailer(object) && object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES;
         return BlockChecksums.readChecksums(object, range -> {
-            List<ByteBuffer> contents = transfers.downloadRanges(object, List.of(range));
+            List<ByteBuffer> contents =
+                    List.of(ByteBuffer.wrap(FutureResults.awaitResult(transfers.startDownload(object, List.of(range)))
+                            .getFirst()
+                            .toByteArray()));
             directory.storeRanges(object, List.of(range), contents, readsLargeObject ? ReadKind.SCAN : kind);
             return contents.getFirst();
         });

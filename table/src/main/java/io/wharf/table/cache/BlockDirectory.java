@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -85,6 +86,7 @@ final class BlockDirectory implements AutoCloseable {
 
     private final Path directory;
     private final long capacityBytes;
+    private final LongSupplier heapBlockBytes;
     private final Map<String, CachedObject> objectsByKey = new ConcurrentHashMap<>();
     private final CachedObject.Totals totals = new CachedObject.Totals(new AtomicLong(), new AtomicLong());
     private final MemoryAccount heap = MemoryPool.HEAP.openAccount(MemoryUse.BLOCK_STATES);
@@ -113,7 +115,9 @@ final class BlockDirectory implements AutoCloseable {
     private final Set<Path> dirtyPaths = new LinkedHashSet<>();
     private long dirtyBytes;
 
-    BlockDirectory(Path directory, long capacityBytes) {
+    /** The blocks in the heap, whose size {@code heapBlockBytes} returns, count toward {@code capacityBytes}. */
+    BlockDirectory(Path directory, long capacityBytes, LongSupplier heapBlockBytes) {
+        this.heapBlockBytes = heapBlockBytes;
         this.directory = directory.toAbsolutePath();
         this.capacityBytes = capacityBytes;
         limitBytes = capacityBytes;
@@ -135,7 +139,8 @@ final class BlockDirectory implements AutoCloseable {
 
     /** Returns how much a scan can add before it evicts its own blocks. */
     long getWindowCapacityBytes() {
-        return Math.max(computeMaxWindowBytes(limitBytes), limitBytes - getSizeBytes());
+        long maxSizeBytes = getMaxSizeBytes();
+        return Math.max(computeMaxWindowBytes(maxSizeBytes), maxSizeBytes - getSizeBytes());
     }
 
     private long computeMaxWindowBytes(long maxSizeBytes) {
@@ -178,12 +183,19 @@ final class BlockDirectory implements AutoCloseable {
         throw convertFailure(failure);
     }
 
-    /** Counts a miss, and returns whether to cache {@code range}. A block that is read once is not worth a write and an eviction. */
-    boolean admitRange(String key, ByteRange range, ReadKind kind) {
+    /** Returns whether {@code sizeBytes} more would soon cause an eviction. */
+    boolean isFull(long sizeBytes) {
+        return getSizeBytes() + sizeBytes > getMaxSizeBytes() - limitBytes / FULL_MARGIN_DIVISOR;
+    }
+
+    private long getMaxSizeBytes() {
+        return Math.min(limitBytes, Math.max(capacityBytes / 2, capacityBytes - heapBlockBytes.getAsLong()));
+    }
+
+    /** Counts a miss, and returns whether a full cache admits {@code range}. A block that is read once is not worth a write and an eviction. */
+    boolean recordMiss(String key, ByteRange range, ReadKind kind) {
         CachedObject object = objectsByKey.get(key);
-        return object == null
-                || getSizeBytes() + range.length() <= limitBytes - limitBytes / FULL_MARGIN_DIVISOR
-                || object.recordMiss(Blocks.selectBlocks(List.of(range)), kind.getAdmissionMissCount());
+        return object == null || object.recordMiss(Blocks.selectBlocks(List.of(range)), kind.getAdmissionMissCount());
     }
 
     /** Writes {@code ranges} of whole blocks. They are not cached if the disk fails, or if the running writes exceed the window. */
@@ -425,8 +437,8 @@ final class BlockDirectory implements AutoCloseable {
     /** A small excess is left to the thread that is already evicting. */
     private void evictExcess() {
         if (!evictionLock.isLocked()
-                || getSizeBytes() + pendingBytes.get() - limitBytes > limitBytes / MAX_EXCESS_DIVISOR) {
-            evictBlocks(limitBytes);
+                || getSizeBytes() + pendingBytes.get() - getMaxSizeBytes() > limitBytes / MAX_EXCESS_DIVISOR) {
+            evictBlocks(getMaxSizeBytes());
         }
     }
 

@@ -1,132 +1,183 @@
 package io.wharf.table.cache;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.PrimitiveIterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 
 /** Fetches blocks from their home node or the store, verifies them and caches them. Concurrent callers fetch a block once. Thread-safe. */
 final class BlockFetcher {
     /** A longer run is divided into parallel requests. */
     static final int MAX_REQUEST_BLOCK_COUNT = 128;
 
-    private record BlockKey(String objectKey, int index) {}
-
     private final ObjectTransfers transfers;
     private final BlockDirectory directory;
-    private final Map<BlockKey, CompletableFuture<ByteBuffer>> runningFetches = new ConcurrentHashMap<>();
-
+    private final HeapBlocks heapBlocks;
+    private final LookupBlockWriter lookupWriter;
+    private final Map<BlockKey, CompletableFuture<byte[]>> runningFetches = new ConcurrentHashMap<>();
     private volatile PeerBlocks peers = PeerBlocks.NONE;
 
-    BlockFetcher(ObjectTransfers transfers, BlockDirectory directory) {
+    BlockFetcher(
+            ObjectTransfers transfers,
+            BlockDirectory directory,
+            HeapBlocks heapBlocks,
+            LookupBlockWriter lookupWriter) {
         this.transfers = transfers;
         this.directory = directory;
+        this.heapBlocks = heapBlocks;
+        this.lookupWriter = lookupWriter;
     }
 
     void setPeers(PeerBlocks peers) {
         this.peers = peers;
     }
 
-    /** Returns the content of each of {@code blocks} by its index, after one round trip. The wait is not cancellable. */
-    Map<Integer, ByteBuffer> fetchBlocks(
-            ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind) {
-        Map<Integer, CompletableFuture<ByteBuffer>> fetches = new HashMap<>();
-        Map<Integer, CompletableFuture<ByteBuffer>> ownFetches = new HashMap<>();
-        blocks.stream()
-                .forEach(index -> fetches.put(
-                        index,
-                        runningFetches.computeIfAbsent(
-                                new BlockKey(object.getKey(), index),
-                                _ -> ownFetches.computeIfAbsent(index, _ -> new CompletableFuture<>()))));
-        try {
-            if (!ownFetches.isEmpty()) {
-                runFetches(object, checksums, ownFetches, kind);
+    /** Returns {@code contents}, to which it adds {@code blocks} after one round trip. It does not block. */
+    CompletableFuture<BlockContents> startFetch(
+            ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind, BlockContents contents) {
+        List<CompletableFuture<byte[]>> fetches = new ArrayList<>();
+        List<CompletableFuture<byte[]>> ownFetches = new ArrayList<>();
+        BitSet ownBlocks = new BitSet();
+        for (int index = blocks.nextSetBit(0); index >= 0; index = blocks.nextSetBit(index + 1)) {
+            CompletableFuture<byte[]> fetch = new CompletableFuture<>();
+            CompletableFuture<byte[]> running = runningFetches.putIfAbsent(new BlockKey(object.getKey(), index), fetch);
+            fetches.add(running == null ? fetch : running);
+            if (running == null) {
+                ownFetches.add(fetch);
+                ownBlocks.set(index);
             }
-        } catch (RuntimeException | Error failure) {
-            ownFetches.values().forEach(fetch -> fetch.completeExceptionally(failure));
-            throw failure;
-        } finally {
-            ownFetches.forEach((index, fetch) -> runningFetches.remove(new BlockKey(object.getKey(), index), fetch));
         }
-        return new HashMap<>(Maps.transformValues(fetches, FutureResults::awaitResult));
+        if (!ownFetches.isEmpty()) {
+            var _ = CompletableFuture.completedFuture(ownBlocks)
+                    .thenCompose(_ -> requestBlocks(object, checksums, ownBlocks, kind))
+                    .whenComplete((fetched, failure) -> {
+                        visitBlocks(
+                                ownBlocks,
+                                ownFetches,
+                                (fetch, index) -> runningFetches.remove(new BlockKey(object.getKey(), index), fetch));
+                        for (int rank = 0; rank < ownFetches.size(); rank++) {
+                            if (failure == null) {
+                                ownFetches.get(rank).complete(fetched.get(rank));
+                            } else {
+                                ownFetches.get(rank).completeExceptionally(failure);
+                            }
+                        }
+                    });
+        }
+        return CompletableFuture.allOf(fetches.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    visitBlocks(blocks, fetches, (fetch, index) -> contents.addBlock(index, fetch.resultNow()));
+                    return contents;
+                });
     }
 
-    private void runFetches(
-            ObjectReference object,
-            BlockChecksums checksums,
-            Map<Integer, CompletableFuture<ByteBuffer>> fetches,
-            ReadKind kind) {
-        BitSet blocks = new BitSet();
-        fetches.keySet().forEach(blocks::set);
+    /** Passes each of {@code values} to {@code visitor}, with the index of the block of the same rank. */
+    private static <T> void visitBlocks(BitSet blocks, List<T> values, ObjIntConsumer<T> visitor) {
+        int index = -1;
+        for (T value : values) {
+            index = blocks.nextSetBit(index + 1);
+            visitor.accept(value, index);
+        }
+    }
+
+    private CompletableFuture<List<byte[]>> requestBlocks(
+            ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind) {
         List<ByteRange> ranges = Blocks.listRuns(blocks, MAX_REQUEST_BLOCK_COUNT, object.getSizeBytes());
         PeerBlocks.HomeNode home = kind == ReadKind.LOOKUP ? peers.findHomeNode(object.getKey()) : null;
-        List<ByteBuffer> contents =
-                home == null ? null : home.tryReadRanges(object, ranges).orElse(null);
-        if (contents != null
-                && findDamagedBlock(checksums, splitBlocks(blocks, contents)).isEmpty()) {
+        CompletableFuture<List<byte[]>> fetch = home == null
+                ? downloadBlocks(object, checksums, ranges)
+                : CompletableFuture.supplyAsync(
+                        ReadStatistics.propagateScope(() -> tryReadFromPeer(home, object, checksums, ranges)
+                                .orElseGet(() -> FutureResults.awaitResult(downloadBlocks(object, checksums, ranges)))),
+                        Thread::startVirtualThread);
+        return fetch.thenApply(contents -> {
+            cacheBlocks(object, blocks, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
+            return contents;
+        });
+    }
+
+    private CompletableFuture<List<byte[]>> downloadBlocks(
+            ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges) {
+        return transfers
+                .startDownload(object, ranges)
+                .thenApply(runs -> verifyBlocks(object, checksums, Blocks.selectBlocks(ranges), splitRuns(runs)));
+    }
+
+    private Optional<List<byte[]>> tryReadFromPeer(
+            PeerBlocks.HomeNode home, ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges) {
+        Optional<List<byte[]>> contents = home.tryReadRanges(object, ranges)
+                .map(runs -> splitRuns(Lists.transform(runs, UnsafeByteOperations::unsafeWrap)))
+                .filter(blocks -> findDamagedBlock(checksums, Blocks.selectBlocks(ranges), blocks) < 0);
+        if (contents.isPresent()) {
             transfers
                     .getStatistics()
                     .recordPeerFetch(
                             ranges.stream().mapToLong(ByteRange::length).sum());
-        } else {
-            contents = transfers.downloadRanges(object, ranges);
-            findDamagedBlock(checksums, splitBlocks(blocks, contents)).ifPresent(index -> {
-                throw new WharfException(
-                        SqlState.DATA_CORRUPTED,
-                        "object %s has a wrong checksum at offset %d"
-                                .formatted(object.getKey(), (long) index * Blocks.BLOCK_BYTES));
-            });
         }
-        splitBlocks(blocks, contents)
-                .forEach((index, block) ->
-                        Objects.requireNonNull(fetches.get(index)).complete(block));
-        cacheRanges(object, ranges, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
+        return contents;
     }
 
-    private void cacheRanges(ObjectReference object, List<ByteRange> ranges, List<ByteBuffer> contents, ReadKind kind) {
-        List<Integer> admitted = IntStream.range(0, ranges.size())
-                .filter(index -> directory.admitRange(object.getKey(), ranges.get(index), kind))
-                .boxed()
-                .toList();
-        if (!admitted.isEmpty()) {
+    /** A scan reads its blocks from the disk, so it waits for the write. */
+    private void cacheBlocks(ObjectReference object, BitSet blocks, List<byte[]> contents, ReadKind kind) {
+        if (kind == ReadKind.SCAN) {
             directory.storeRanges(
                     object,
-                    admitted.stream().map(ranges::get).toList(),
-                    admitted.stream().map(contents::get).toList(),
+                    Blocks.listRuns(blocks, 1, object.getSizeBytes()),
+                    Lists.transform(contents, ByteBuffer::wrap),
                     kind);
+        } else {
+            visitBlocks(
+                    blocks,
+                    contents,
+                    (block, index) -> heapBlocks.addBlock(new BlockKey(object.getKey(), index), block));
+            lookupWriter.offerBlocks(object, blocks, contents, kind);
         }
     }
 
-    /** {@code contents} are the runs of {@code blocks}. */
-    private static Map<Integer, ByteBuffer> splitBlocks(BitSet blocks, List<ByteBuffer> contents) {
-        Map<Integer, ByteBuffer> blocksByIndex = new HashMap<>();
-        PrimitiveIterator.OfInt blockIndexes = blocks.stream().iterator();
-        for (ByteBuffer content : contents) {
-            for (int index = 0; index < Blocks.countBlocks(content.limit()); index++) {
-                blocksByIndex.put(blockIndexes.nextInt(), Blocks.sliceBlock(content, index));
+    private static List<byte[]> splitRuns(List<ByteString> runs) {
+        List<byte[]> blocks = new ArrayList<>();
+        for (ByteString run : runs) {
+            for (int offset = 0; offset < run.size(); offset += Blocks.BLOCK_BYTES) {
+                blocks.add(run.substring(offset, Math.min(run.size(), offset + Blocks.BLOCK_BYTES))
+                        .toByteArray());
             }
         }
-        return blocksByIndex;
+        return blocks;
     }
 
-    private static Optional<Integer> findDamagedBlock(
-            BlockChecksums checksums, Map<Integer, ByteBuffer> blocksByIndex) {
-        return blocksByIndex.entrySet().stream()
-                .filter(block -> !checksums.matchesBlock(block.getKey(), block.getValue()))
-                .map(Map.Entry::getKey)
-                .findFirst();
+    private static List<byte[]> verifyBlocks(
+            ObjectReference object, BlockChecksums checksums, BitSet blocks, List<byte[]> contents) {
+        int index = findDamagedBlock(checksums, blocks, contents);
+        if (index >= 0) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "object %s has a wrong checksum at offset %d"
+                            .formatted(object.getKey(), (long) index * Blocks.BLOCK_BYTES));
+        }
+        return contents;
+    }
+
+    /** Returns -1 if {@code contents} match the checksums of {@code blocks}. */
+    private static int findDamagedBlock(BlockChecksums checksums, BitSet blocks, List<byte[]> contents) {
+        Iterator<byte[]> content = contents.iterator();
+        int index = blocks.nextSetBit(0);
+        while (index >= 0 && content.hasNext() && checksums.matchesBlock(index, ByteBuffer.wrap(content.next()))) {
+            index = blocks.nextSetBit(index + 1);
+        }
+        return index;
     }
 }

@@ -1,10 +1,13 @@
 package io.wharf.table.cache;
 
 import io.wharf.table.encoding.ByteRange;
+import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -82,15 +85,27 @@ record BlockFile(Path path) {
         }
     }
 
+    /** Adjacent ranges share a system call. */
     void writeRanges(List<ByteRange> ranges, List<ByteBuffer> contents) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                OutputStream output = new BufferedOutputStream(
+                        Channels.newOutputStream(channel),
+                        Math.clamp((long) ranges.size() * Blocks.BLOCK_BYTES, 1, STEP_BYTES))) {
+            long endOffset = 0;
             for (int index = 0; index < ranges.size(); index++) {
                 ByteRange range = ranges.get(index);
-                for (int count = 0; count < range.length(); ) {
-                    count += channel.write(
-                            contents.get(index).slice(count, Math.min(STEP_BYTES, range.length() - count)),
-                            range.offset() + count);
+                if (range.offset() != endOffset) {
+                    output.flush();
+                    channel.position(range.offset());
                 }
+                ByteBuffer content = contents.get(index);
+                for (int count = 0; count < range.length(); count += STEP_BYTES) {
+                    output.write(
+                            content.array(),
+                            content.arrayOffset() + count,
+                            Math.min(STEP_BYTES, range.length() - count));
+                }
+                endOffset = range.getEndOffset();
             }
         }
     }

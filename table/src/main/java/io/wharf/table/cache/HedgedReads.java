@@ -1,10 +1,12 @@
 package io.wharf.table.cache;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.wharf.common.FutureResults;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Repeats a read that takes several times as long as usual, and returns the first result. Thread-safe. */
@@ -21,28 +23,54 @@ final class HedgedReads {
     private static final int MAX_CREDIT = 16 * READS_PER_HEDGE;
     private static final int SMOOTHING_DIVISOR = 16;
 
+    /** One timer examines all running reads, since a timer for each would cost two thread switches. */
+    private static final Executor TIMER = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private record RunningRead(long hedgeTimeNanos, Runnable startHedge) {}
+
+    private final Set<RunningRead> runningReads = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
+
     // Guarded by this.
     private long meanRoundTripNanos = MIN_DELAY_NANOS;
     private int credit;
 
-    /** Throws the failure of the first attempt, unless the second has succeeded before it. */
-    <T> T runRead(long sizeBytes, Supplier<T> read) {
+    /** The result has the failure of the first attempt, unless the second has succeeded before it. */
+    <T> CompletableFuture<T> startRead(long sizeBytes, Supplier<T> read) {
         long roundTripCount = 1 + sizeBytes / ROUND_TRIP_BYTES;
         long startNanos = System.nanoTime();
         CompletableFuture<T> result = CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
-        CountDownLatch completion = new CountDownLatch(1);
-        var _ = result.whenComplete((_, _) -> completion.countDown());
-        if (!Uninterruptibles.awaitUninterruptibly(completion, computeDelay(roundTripCount)) && tryTakeCredit()) {
+        RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), () -> {
             var _ = CompletableFuture.supplyAsync(read, Thread::startVirtualThread)
                     .thenAccept(result::complete);
-        }
-        T value = FutureResults.awaitResult(result);
-        recordRoundTrip((System.nanoTime() - startNanos) / roundTripCount);
-        return value;
+        });
+        runningReads.add(running);
+        scheduleTimer();
+        return result.whenComplete((_, _) -> {
+            runningReads.remove(running);
+            recordRoundTrip((System.nanoTime() - startNanos) / roundTripCount);
+        });
     }
 
-    private synchronized Duration computeDelay(long roundTripCount) {
-        return Duration.ofNanos(Math.max(MIN_DELAY_NANOS, DELAY_FACTOR * meanRoundTripNanos * roundTripCount));
+    private void scheduleTimer() {
+        if (!runningReads.isEmpty() && isTimerScheduled.compareAndSet(false, true)) {
+            TIMER.execute(this::hedgeLateReads);
+        }
+    }
+
+    private void hedgeLateReads() {
+        isTimerScheduled.set(false);
+        long nowNanos = System.nanoTime();
+        runningReads.forEach(read -> {
+            if (nowNanos - read.hedgeTimeNanos >= 0 && runningReads.remove(read) && tryTakeCredit()) {
+                read.startHedge.run();
+            }
+        });
+        scheduleTimer();
+    }
+
+    private synchronized long computeDelayNanos(long roundTripCount) {
+        return Math.max(MIN_DELAY_NANOS, DELAY_FACTOR * meanRoundTripNanos * roundTripCount);
     }
 
     private synchronized boolean tryTakeCredit() {

@@ -34,7 +34,10 @@ public final class MappedIndexes {
     /** The more reads a mapped byte saves, the more of the cache may be mapped when the object is admitted. */
     public enum Kind {
         BLOOM_FILTER(BlockDirectory.MAX_INDEX_FRACTION),
-        KEY_INDEX(0.5);
+        KEY_INDEX(0.5),
+
+        /** A key is in the range of few such files, and its search reads one block of each. */
+        DENSE_KEY_INDEX(0.125);
 
         private final double maxCapacityFraction;
 
@@ -115,7 +118,7 @@ public final class MappedIndexes {
     }
 
     /** Counts a read of {@code readBytes} of an unmapped index, and starts {@code load} once the recent reads justify it. */
-    public void recordRead(ObjectReference object, long readBytes, Supplier<KeyIndex> load) {
+    public void recordRead(Kind kind, ObjectReference object, long readBytes, Supplier<KeyIndex> load) {
         AtomicLong recentBytes = readBytesByKey.get(object.getKey(), _ -> new AtomicLong());
         long totalBytes = recentBytes.addAndGet(readBytes);
         if (cache.getSizeBytes() < directory.getCapacityBytes() / 2) {
@@ -124,7 +127,7 @@ public final class MappedIndexes {
         if (!loadPermits.tryAcquire()) {
             return;
         }
-        if (!admitMapping(Kind.KEY_INDEX, object.getKey(), object.getSizeBytes(), totalBytes)) {
+        if (!admitMapping(kind, object.getKey(), object.getSizeBytes(), totalBytes)) {
             loadPermits.release();
             return;
         }

@@ -12,8 +12,19 @@ import java.util.function.ToIntFunction;
  * Waits for the store are cancellable. Thread-safe.
  */
 public interface ObjectReader {
-    /** See {@link io.wharf.table.encoding.RangeReader}.  */
-    List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges);
+    /** See {@link io.wharf.table.encoding.RangeReader}. The caller must not modify the results. */
+    default List<ByteBuffer> readRanges(ObjectReference object, List<ByteRange> ranges) {
+        return startRead(object, ranges).get();
+    }
+
+    /** Starts {@link #readRanges} and returns the wait for it, so that one thread reads several objects in one round trip. */
+    Supplier<List<ByteBuffer>> startRead(ObjectReference object, List<ByteRange> ranges);
+
+    /**
+     * Calls {@code start}, which loads the object's metadata of {@code type}, starts a read and returns the wait for it. If that metadata is
+     * not in the heap, another thread calls it, so that this one does not block.
+     */
+    <T> Supplier<T> startAfterMetadata(ObjectReference object, Class<?> type, Supplier<Supplier<T>> start);
 
     /** Like {@link #readRanges}, for a scan or merge, whose ranges must not evict those of lookups. */
     List<ByteBuffer> readRangesOnce(ObjectReference object, List<ByteRange> ranges);

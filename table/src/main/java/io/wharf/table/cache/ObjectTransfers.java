@@ -1,10 +1,12 @@
 package io.wharf.table.cache;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
@@ -76,52 +78,51 @@ public final class ObjectTransfers {
         return statistics;
     }
 
-    /** The caller verifies the content. The wait is not cancellable: see {@link #readCancellably}. */
-    List<ByteBuffer> downloadRanges(ObjectReference object, List<ByteRange> ranges) {
+    /** The caller verifies the content. */
+    CompletableFuture<List<ByteString>> startDownload(ObjectReference object, List<ByteRange> ranges) {
         String key = object.getKey();
         long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
         statistics.recordFetch(ranges.size(), sizeBytes);
-        List<ByteString> contents = hedgedReads
-                .runRead(
-                        sizeBytes,
-                        () -> callStore(
-                                key,
-                                () -> store.getRanges(
-                                        key,
-                                        ranges.stream()
-                                                .map(range -> new ObjectStore.Range(range.offset(), range.length()))
-                                                .toList())))
-                .orElseThrow(() -> createAbsentError(key));
-        if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {
-            throw new WharfException(
-                    SqlState.DATA_CORRUPTED,
-                    "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
-        }
-        // CRC32C copies a read-only buffer in small steps.
-        return contents.stream()
-                .map(content -> ByteBuffer.wrap(content.toByteArray()))
-                .toList();
+        List<ObjectStore.Range> storeRanges =
+                Lists.transform(ranges, range -> new ObjectStore.Range(range.offset(), range.length()));
+        return hedgedReads.startRead(sizeBytes, () -> {
+            List<ByteString> contents =
+                    callStore(key, () -> store.getRanges(key, storeRanges)).orElseThrow(() -> createAbsentError(key));
+            if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
+            }
+            return contents;
+        });
     }
 
-    /** Like {@link Cancellation#callCancellably(Supplier)}, but first waits while too many abandoned reads are running. */
+    /** Like {@link Cancellation#callCancellably(Supplier)}, with the limit of {@link #startCancellableRead}. */
     <T> T readCancellably(Supplier<T> read) {
-        if (Cancellation.findCurrent() == null) {
-            return read.get();
-        }
+        return Cancellation.findCurrent() == null
+                ? read.get()
+                : startCancellableRead(() -> CompletableFuture.supplyAsync(
+                                ReadStatistics.propagateScope(read), Thread::startVirtualThread))
+                        .get();
+    }
+
+    /** Calls {@code start} once few abandoned reads are running, and returns the cancellable wait for its result. */
+    <T> Supplier<T> startCancellableRead(Supplier<CompletableFuture<T>> start) {
         Cancellation.checkWait();
-        while (abandonedReadCount.get() >= MAX_ABANDONED_READ_COUNT) {
+        while (abandonedReadCount.get() >= MAX_ABANDONED_READ_COUNT && Cancellation.findCurrent() != null) {
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
             Cancellation.checkWait();
         }
-        CompletableFuture<T> result =
-                CompletableFuture.supplyAsync(ReadStatistics.propagateScope(read), Thread::startVirtualThread);
-        try {
-            return Cancellation.awaitCancellably(result);
-        } catch (WharfException failure) {
-            abandonedReadCount.incrementAndGet();
-            var _ = result.whenComplete((_, _) -> abandonedReadCount.decrementAndGet());
-            throw failure;
-        }
+        CompletableFuture<T> result = start.get();
+        return () -> {
+            try {
+                return result.isDone() ? FutureResults.awaitResult(result) : Cancellation.awaitCancellably(result);
+            } catch (WharfException failure) {
+                abandonedReadCount.incrementAndGet();
+                var _ = result.whenComplete((_, _) -> abandonedReadCount.decrementAndGet());
+                throw failure;
+            }
+        };
     }
 
     /** Returns those of {@code keys} that the store does not have. One listed page decides at least one key, and usually many. */

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A data file in the paged layout with its page index, read through the block cache. Thread-safe. */
 record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind kind)
@@ -52,7 +53,12 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
 
     @Override
     public void copyRange(ByteRange range, byte[] target) {
-        cache.copyRanges(getObject(), List.of(range), List.of(ByteBuffer.wrap(target, 0, range.length())), kind);
+        cache.copyRanges(getObject(), List.of(range), List.of(ByteBuffer.wrap(target, 0, range.length())));
+    }
+
+    /** See {@link BlockCache#startLookup}. */
+    Supplier<BlockContents> startLookup(List<ByteRange> ranges) {
+        return cache.startLookup(getObject(), ranges, ReadKind.LOOKUP);
     }
 
     /** See {@link PageIndex#retainPagesInRange}. */

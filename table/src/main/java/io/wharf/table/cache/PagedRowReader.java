@@ -9,9 +9,8 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.ColumnSource;
+import io.wharf.table.DataFileCache;
 import io.wharf.table.encoding.ByteRange;
-import io.wharf.table.encoding.RangeReader;
-import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.parquet.ParquetReader;
 import io.wharf.table.parquet.ParquetWriter;
@@ -25,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads columns that a paged file stores, through the block cache. Thread-safe. */
@@ -51,12 +51,25 @@ final class PagedRowReader {
         this.cache = cache;
     }
 
-    /** {@code positions} ascend and may repeat. */
-    RowBatch readRows(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
-        PagedFile pagedFile = PagedFile.openFile(
-                cache, file, positions.length > MAX_LOOKUP_ROW_COUNT ? ReadKind.SCAN : ReadKind.LOOKUP);
+    /** See {@link DataFileCache#startRowRead}. */
+    Supplier<RowBatch> startRowRead(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
+        return cache.startAfterMetadata(file.getDescriptor().getObject(), PageIndex.class, () -> {
+            PagedFile pagedFile = PagedFile.openFile(
+                    cache, file, positions.length > MAX_LOOKUP_ROW_COUNT ? ReadKind.SCAN : ReadKind.LOOKUP);
+            PageIndex.Selection selection = selectPages(pagedFile.index(), columns, positions);
+            if (pagedFile.kind() == ReadKind.SCAN
+                    || Math.max(selection.getStoredBytes(), selection.maxPageBytes())
+                            > DataFileCache.MAX_STARTED_READ_BYTES) {
+                return () -> readManyPages(pagedFile, columns, positions, selection);
+            }
+            Supplier<BlockContents> pages = pagedFile.startLookup(selection.pages());
+            return () -> decodeRows(pagedFile.index(), pages.get(), columns, positions);
+        });
+    }
+
+    private RowBatch readManyPages(
+            PagedFile pagedFile, List<ColumnDefinition> columns, int[] positions, PageIndex.Selection selection) {
         PageIndex index = pagedFile.index();
-        PageIndex.Selection selection = selectPages(index, columns, positions);
         if (pagedFile.kind() == ReadKind.SCAN || selection.getStoredBytes() > MAX_FETCH_BYTES) {
             // Through the disk, all pages are fetched in parallel, and the wait holds none of the memory for decoding.
             pagedFile.fetchRanges(selection.pages());
@@ -66,7 +79,8 @@ final class PagedRowReader {
                 ? fetchRows(pagedFile, index, columns, positions, selection)
                 : memory.runTask(
                         selection.maxPageBytes(),
-                        () -> decodeRows(index, new CoalescedPages(pagedFile, selection.pages()), columns, positions));
+                        () -> decodeWithPermit(
+                                index, new CoalescedPages(pagedFile, selection.pages()), columns, positions));
     }
 
     /** See {@link DataFileCache#openColumn}. */
@@ -82,19 +96,8 @@ final class PagedRowReader {
             pagedFile.fetchChunks(List.of(column), 0, PagedFile.countRowGroups(file));
             pages = pagedFile;
         }
-        return consumer -> streamColumn(pagedFile.index(), pages, file, column, consumer);
-    }
-
-    private static boolean streamColumn(
-            PageIndex index,
-            ParquetReader.PageSource pages,
-            StoredFile file,
-            ColumnDefinition column,
-            ColumnConsumer consumer) {
-        try (ParquetReader reader = new ParquetReader(index, pages)) {
-            return reader.streamColumn(
-                    ParquetFileCache.getColumnName(column), column.type(), file.getRowCount(), consumer);
-        }
+        return consumer -> new ParquetReader(pagedFile.index(), pages)
+                .streamColumn(ParquetFileCache.getColumnName(column), column.type(), file.getRowCount(), consumer);
     }
 
     /** Reads all rows. The next row group is fetched while one is decoded. */
@@ -122,14 +125,12 @@ final class PagedRowReader {
             }
 
             @Override
-            public void close() {
-                reader.close();
-            }
+            public void close() {}
         };
     }
 
     private RowBatch fetchRows(
-            RangeReader file,
+            PagedFile file,
             PageIndex index,
             List<ColumnDefinition> columns,
             int[] positions,
@@ -150,11 +151,14 @@ final class PagedRowReader {
         }
         return memory.runTask(
                 selection.getStoredBytes() + selection.maxPageBytes(),
-                () -> decodeRows(index, fetchPages(file, selection), columns, positions));
+                () -> decodeWithPermit(index, fetchPages(file, selection), columns, positions));
     }
 
     /** Adjacent pages are read as one range, so that the blocks that they share are verified once. */
-    private static ParquetReader.PageSource fetchPages(RangeReader file, PageIndex.Selection selection) {
+    private static ParquetReader.PageSource fetchPages(PagedFile file, PageIndex.Selection selection) {
+        if (file.kind() == ReadKind.LOOKUP) {
+            return file.startLookup(selection.pages()).get();
+        }
         List<ByteRange> runs = new ArrayList<>();
         for (ByteRange page : selection.pages()) {
             boolean isAdjacent = !runs.isEmpty()
@@ -183,13 +187,14 @@ final class PagedRowReader {
         return count < positions.length ? count : count / 2;
     }
 
-    private RowBatch decodeRows(
+    private RowBatch decodeWithPermit(
             PageIndex index, ParquetReader.PageSource source, List<ColumnDefinition> columns, int[] positions) {
-        return MemoryLimiter.runWithPermits(decoderPermits, 1, () -> {
-            try (ParquetReader reader = new ParquetReader(index, source)) {
-                return readColumns(reader, columns, positions);
-            }
-        });
+        return MemoryLimiter.runWithPermits(decoderPermits, 1, () -> decodeRows(index, source, columns, positions));
+    }
+
+    private static RowBatch decodeRows(
+            PageIndex index, ParquetReader.PageSource source, List<ColumnDefinition> columns, int[] positions) {
+        return readColumns(new ParquetReader(index, source), columns, positions);
     }
 
     private static PageIndex.Selection selectPages(PageIndex index, List<ColumnDefinition> columns, int[] positions) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads data files from a node's block cache. */
@@ -144,18 +145,27 @@ public final class ParquetFileCache implements DataFileCache {
                 .readColumns(
                         object.getSizeBytes(),
                         (offset, target) -> cache.copyRanges(
-                                object, List.of(new ByteRange(offset, target.limit())), List.of(target), ReadKind.SCAN),
+                                object, List.of(new ByteRange(offset, target.limit())), List.of(target)),
                         listColumnNames(columns),
                         ColumnLists.listColumnTypes(columns));
     }
 
     @Override
     public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
-        if (file.isPaged()) {
-            List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
-            return MissingValues.convertRows(
-                    pagedRows.readRows((StoredFile) file, storedColumns, positions), storedColumns, columns);
+        return startRowRead(file, columns, positions).get();
+    }
+
+    @Override
+    public Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+        if (!file.isPaged()) {
+            return () -> readUnpagedRows(file, columns, positions);
         }
+        List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
+        Supplier<RowBatch> rows = pagedRows.startRowRead((StoredFile) file, storedColumns, positions);
+        return () -> MissingValues.convertRows(rows.get(), storedColumns, columns);
+    }
+
+    private RowBatch readUnpagedRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
         List<RowBatch> parts = new ArrayList<>();
         try (RowStream rows = readColumns(file, columns)) {
             for (int start = 0, batchPosition = 0; start < positions.length; ) {

@@ -72,6 +72,24 @@ public final class BitPacking {
         }
     }
 
+    /** Returns the sum of the values from number {@code start} to before {@code end}, of those that begin at byte {@code offset}. */
+    public static long sumValues(ByteBuffer input, int offset, int width, int start, int end) {
+        byte[] bytes = input.array();
+        long mask = computeMask(width);
+        long bitOffset = (long) Byte.SIZE * (input.arrayOffset() + offset) + (long) start * width;
+        int remainingCount = width == 0 ? 0 : end - start;
+        long sum = 0;
+        // One load yields at least 57 bits.
+        for (; width <= 19 && remainingCount >= 3; remainingCount -= 3, bitOffset += 3L * width) {
+            long word = (long) LONGS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7);
+            sum += (word & mask) + (word >>> width & mask) + (word >>> (2 * width) & mask);
+        }
+        for (; remainingCount > 0; remainingCount--, bitOffset += width) {
+            sum += (long) LONGS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & mask;
+        }
+        return sum;
+    }
+
     /** Writes the values as a single bit-packed run of the RLE hybrid encoding, which allows random access. */
     public static void writeRun(long[] values, int start, int end, int width, ByteWriter writer) {
         int groupCount = Math.ceilDiv(end - start, Byte.SIZE);

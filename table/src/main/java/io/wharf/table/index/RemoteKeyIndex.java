@@ -59,13 +59,13 @@ public final class RemoteKeyIndex {
             return Optional.empty();
         }
         long readBytes = ROUND_TRIP_BYTES + (long) codes.size() * ObjectTrailer.BLOCK_BYTES;
+        MappedIndexes.Kind kind =
+                file.hasDenseKeys() ? MappedIndexes.Kind.DENSE_KEY_INDEX : MappedIndexes.Kind.KEY_INDEX;
         if (codes.size() == codeLimit
-                || storage.getMappedIndexes()
-                        .admitMapping(
-                                MappedIndexes.Kind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
+                || storage.getMappedIndexes().admitMapping(kind, object.getKey(), object.getSizeBytes(), readBytes)) {
             return Optional.of(file.loadKeyIndex());
         }
-        storage.getMappedIndexes().recordRead(object, readBytes, file::loadKeyIndex);
+        storage.getMappedIndexes().recordRead(kind, object, readBytes, file::loadKeyIndex);
         AbsentCodes absentCodes = filter == null && codes.size() > MAX_UNFILTERED_PROBE_COUNT && !file.hasDenseKeys()
                 ? storage.getObjectReader()
                         .loadMetadata(object, AbsentCodes.class, AbsentCodes::new, _ -> AbsentCodes.MAX_HEAP_BYTES)

@@ -2,15 +2,17 @@ package io.wharf.table.index;
 
 import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.LeafCursor;
 import io.wharf.table.run.MergingCursor;
-import io.wharf.table.run.PartDirectory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +75,26 @@ final class RunCursor extends EntryCursor {
 
     /** Moves {@code cursors} to their first entries in parallel, and merges them. */
     static MergingCursor mergeCursors(TableStorage storage, List<RunCursor> cursors, boolean descending) {
-        List<Boolean> hasEntry = storage.getIndexReaders().mapInParallel(cursors, RunCursor::advanceEntry);
+        List<Supplier<Boolean>> starts =
+                cursors.stream().map(RunCursor::startCursor).toList();
+        List<Boolean> hasEntry = cursors.stream().anyMatch(cursor -> cursor.isSequential)
+                ? storage.getIndexReaders().mapInParallel(starts, Supplier::get)
+                : starts.stream().map(Supplier::get).toList();
         return new MergingCursor(
                 IntStream.range(0, cursors.size())
                         .filter(hasEntry::get)
                         .mapToObj(cursors::get)
                         .toList(),
                 descending);
+    }
+
+    /** Starts to read the first leaves, and returns the first call of {@link #advanceEntry}. */
+    private Supplier<Boolean> startCursor() {
+        Supplier<List<LeafCursor>> leaves = remainingPartCount > 0 ? startFetch() : List::of;
+        return () -> {
+            fetchedLeaves.addAll(leaves.get());
+            return advanceEntry();
+        };
     }
 
     /** Returns the number of parts before the current entry of an ascending cursor, or all parts once it has ended. */
@@ -101,7 +116,7 @@ final class RunCursor extends EntryCursor {
 
     private @Nullable EntryCursor openNextLeaf() {
         if (fetchedLeaves.isEmpty() && (remainingLeafCount > 0 || remainingPartCount > 0)) {
-            fetchLeaves();
+            fetchedLeaves.addAll(startFetch().get());
         }
         LeafCursor next = fetchedLeaves.poll();
         if (next == null) {
@@ -118,27 +133,26 @@ final class RunCursor extends EntryCursor {
         return entries.reverseEntries();
     }
 
-    private void fetchLeaves() {
+    private Supplier<List<LeafCursor>> startFetch() {
         Cancellation.checkWait();
         int step = descending ? -1 : 1;
         boolean entersPart = remainingLeafCount == 0;
         partIndex += entersPart ? step : 0;
         RunPart part = run.getParts().get(partIndex);
-        PartDirectory directory = part.loadDirectory(storage);
-        if (entersPart) {
-            remainingPartCount--;
-            remainingLeafCount = directory.findLastLeaf(span) - directory.findFirstLeaf(span) + 1;
-            nextLeafIndex = descending ? directory.findLastLeaf(span) : directory.findFirstLeaf(span);
-        }
-        int leafCount = Math.min(readLeafCount, remainingLeafCount);
-        fetchedLeaves.addAll(part.readLeaves(
-                storage,
-                IntStream.range(0, leafCount)
-                        .mapToObj(index -> directory.getLeafRange(nextLeafIndex + step * index))
-                        .toList(),
-                isSequential));
-        nextLeafIndex += step * leafCount;
-        remainingLeafCount -= leafCount;
-        readLeafCount = Math.min(2 * readLeafCount, maxReadLeafCount);
+        return part.startWithDirectory(storage, directory -> {
+            if (entersPart) {
+                remainingPartCount--;
+                remainingLeafCount = directory.findLastLeaf(span) - directory.findFirstLeaf(span) + 1;
+                nextLeafIndex = descending ? directory.findLastLeaf(span) : directory.findFirstLeaf(span);
+            }
+            List<ByteRange> ranges = new ArrayList<>();
+            for (;
+                    ranges.size() < readLeafCount && remainingLeafCount > 0;
+                    remainingLeafCount--, nextLeafIndex += step) {
+                ranges.add(directory.getLeafRange(nextLeafIndex));
+            }
+            readLeafCount = Math.min(2 * readLeafCount, maxReadLeafCount);
+            return part.startLeafRead(storage, ranges, isSequential);
+        });
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
@@ -12,6 +13,8 @@ import io.wharf.table.run.PartFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One object of an {@link IndexRun}, and the reads of it. Thread-safe. */
 final class RunPart {
@@ -65,14 +68,20 @@ final class RunPart {
                         PartDirectory::estimateHeapBytes);
     }
 
-    /** Reads the leaves at {@code ranges} in one round trip. Those of a sequential pass are not cached. */
-    List<LeafCursor> readLeaves(TableStorage storage, List<ByteRange> ranges, boolean isSequential) {
-        List<ByteBuffer> leaves = isSequential
-                ? storage.getObjectReader().readRangesOnce(descriptor.getObject(), ranges)
-                : storage.getObjectReader().readRanges(descriptor.getObject(), ranges);
-        return leaves.stream()
-                .map(leaf -> new LeafCursor(leaf, descriptor.getRowIdOffset()))
-                .toList();
+    /** See {@link io.wharf.table.cache.ObjectReader#startAfterMetadata}. */
+    <T> Supplier<T> startWithDirectory(TableStorage storage, Function<PartDirectory, Supplier<T>> start) {
+        return storage.getObjectReader()
+                .startAfterMetadata(
+                        descriptor.getObject(), PartDirectory.class, () -> start.apply(loadDirectory(storage)));
+    }
+
+    /** Returns the wait for the leaves at {@code ranges}, which take one round trip. Those of a sequential pass are not cached. */
+    Supplier<List<LeafCursor>> startLeafRead(TableStorage storage, List<ByteRange> ranges, boolean isSequential) {
+        Supplier<List<ByteBuffer>> leaves = isSequential
+                ? () -> storage.getObjectReader().readRangesOnce(descriptor.getObject(), ranges)
+                : storage.getObjectReader().startRead(descriptor.getObject(), ranges);
+        return () ->
+                List.copyOf(Lists.transform(leaves.get(), leaf -> new LeafCursor(leaf, descriptor.getRowIdOffset())));
     }
 
     /** Counts the reads of {@code leafCount} leaves. Returns true, and starts again, once they reach {@code limitBytes}. */

@@ -1,6 +1,5 @@
 package io.wharf.table.index;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.wharf.table.TableStorage;
 import io.wharf.table.run.EntryCursor;
@@ -15,13 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Searches runs for many spans at once. It takes two round trips: one for the uncached directories, and one for the leaves. */
 final class RunSearch {
     /** Bounds the memory of one read. */
     private static final int MAX_READ_LEAF_COUNT = 64;
+
+    /** More spans, summed over the parts, are searched by several threads. */
+    private static final int MAX_SERIAL_SEARCH_COUNT = 64;
 
     /** Receives entries, from one thread at a time. */
     interface MatchConsumer {
@@ -62,14 +66,25 @@ final class RunSearch {
         if (getKeyHash != null) {
             searches.removeIf(search -> search.applyFilter(storage.getKeyCache().findFilter(search.part), getKeyHash));
         }
-        return searches.isEmpty()
-                || storage.getLookupAdmission()
-                        .callRead(() -> !storage.getIndexReaders()
-                                .mapInParallel(
-                                        searches,
-                                        search -> (getKeyHash != null && applyUncachedFilter(search, getKeyHash))
-                                                || searchPart(search))
-                                .contains(false));
+        return searches.isEmpty() || storage.getLookupAdmission().callRead(() -> searchParts(searches, getKeyHash));
+    }
+
+    private boolean searchParts(List<PartSearch> searches, @Nullable IntToLongFunction getKeyHash) {
+        if (searches.stream().mapToInt(search -> search.spanIndexes.size()).sum() <= MAX_SERIAL_SEARCH_COUNT) {
+            return searches.stream().map(search -> startSearch(search, getKeyHash)).toList().stream()
+                    .allMatch(Supplier::get);
+        }
+        return !storage.getIndexReaders()
+                .mapInParallel(
+                        searches, search -> startSearch(search, getKeyHash).get())
+                .contains(false);
+    }
+
+    private Supplier<Boolean> startSearch(PartSearch search, @Nullable IntToLongFunction getKeyHash) {
+        if (remainingEntryCount.get() < 0 || (getKeyHash != null && applyUncachedFilter(search, getKeyHash))) {
+            return () -> remainingEntryCount.get() >= 0;
+        }
+        return search.part.startWithDirectory(storage, directory -> startLeafSearch(search, directory));
     }
 
     /** Returns whether no key remains. */
@@ -96,11 +111,8 @@ final class RunSearch {
         }
     }
 
-    private boolean searchPart(PartSearch search) {
-        if (remainingEntryCount.get() < 0) {
-            return false;
-        }
-        PartDirectory directory = search.part.loadDirectory(storage);
+    /** Starts to read the first leaves, and returns the rest of the search. */
+    private Supplier<Boolean> startLeafSearch(PartSearch search, PartDirectory directory) {
         long entriesPerLeaf = search.part.getDescriptor().getEntryCount() / directory.getLeafCount();
         Map<Integer, IntArrayList> spanIndexesByLeaf = new LinkedHashMap<>();
         long enclosedLeafCount = 0;
@@ -116,21 +128,27 @@ final class RunSearch {
         }
         // A wide span is rejected before its leaves are fetched.
         long prepaidCount = enclosedLeafCount * entriesPerLeaf;
-        remainingEntryCount.addAndGet(-prepaidCount);
-        for (List<Integer> leafIndexes : Iterables.partition(spanIndexesByLeaf.keySet(), MAX_READ_LEAF_COUNT)) {
-            if (remainingEntryCount.get() < 0) {
-                return false;
-            }
-            List<LeafCursor> leaves =
-                    search.part.readLeaves(storage, Lists.transform(leafIndexes, directory::getLeafRange), false);
-            for (int index = 0; index < leaves.size(); index++) {
-                prepaidCount -= searchLeaf(
-                        leaves.get(index), Objects.requireNonNull(spanIndexesByLeaf.get(leafIndexes.get(index))));
-            }
-            remainingEntryCount.addAndGet(Math.min(0, prepaidCount));
-            prepaidCount = Math.max(0, prepaidCount);
+        if (remainingEntryCount.addAndGet(-prepaidCount) < 0 || spanIndexesByLeaf.isEmpty()) {
+            return () -> remainingEntryCount.get() >= 0;
         }
-        return remainingEntryCount.get() >= 0;
+        Function<List<Integer>, Supplier<List<LeafCursor>>> startRead = leafIndexes ->
+                search.part.startLeafRead(storage, Lists.transform(leafIndexes, directory::getLeafRange), false);
+        List<List<Integer>> batches = Lists.partition(List.copyOf(spanIndexesByLeaf.keySet()), MAX_READ_LEAF_COUNT);
+        Supplier<List<LeafCursor>> firstRead = startRead.apply(batches.getFirst());
+        return () -> {
+            long unusedCount = prepaidCount;
+            for (int batchIndex = 0; batchIndex < batches.size() && remainingEntryCount.get() >= 0; batchIndex++) {
+                List<Integer> leafIndexes = batches.get(batchIndex);
+                List<LeafCursor> leaves = (batchIndex == 0 ? firstRead : startRead.apply(leafIndexes)).get();
+                for (int index = 0; index < leaves.size(); index++) {
+                    unusedCount -= searchLeaf(
+                            leaves.get(index), Objects.requireNonNull(spanIndexesByLeaf.get(leafIndexes.get(index))));
+                }
+                remainingEntryCount.addAndGet(Math.min(0, unusedCount));
+                unusedCount = Math.max(0, unusedCount);
+            }
+            return remainingEntryCount.get() >= 0;
+        };
     }
 
     /** Returns the number of matches. */

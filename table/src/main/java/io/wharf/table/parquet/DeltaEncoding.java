@@ -73,6 +73,39 @@ final class DeltaEncoding {
         return Math.min(count, maxCount);
     }
 
+    /** Returns the values at the first {@code count} of {@code indexes}, which ascend and may repeat. It stores no other value. */
+    static long[] selectValues(ByteReader reader, int[] indexes, int count) {
+        int blockSize = (int) reader.readVarint();
+        int miniblockCount = (int) reader.readVarint();
+        int miniblockSize = blockSize / miniblockCount;
+        var _ = reader.readVarint();
+        long value = reader.readSignedVarint();
+        ByteBuffer input = reader.getBuffer();
+        long[] output = new long[count];
+        int rank = 0;
+        while (rank < count && indexes[rank] == 0) {
+            output[rank++] = value;
+        }
+        for (int start = 0; rank < count; ) {
+            long minimumDelta = reader.readSignedVarint();
+            int widthOffset = reader.skipBytes(miniblockCount);
+            for (int miniblock = 0; miniblock < miniblockCount && rank < count; miniblock++, start += miniblockSize) {
+                int width = input.get(widthOffset + miniblock);
+                int offset = reader.skipBytes(BitPacking.computeByteCount(miniblockSize, width));
+                for (int summedCount = 0; summedCount < miniblockSize && rank < count; ) {
+                    int end = Math.min(miniblockSize, indexes[rank] - start);
+                    value += minimumDelta * (end - summedCount)
+                            + BitPacking.sumValues(input, offset, width, summedCount, end);
+                    summedCount = end;
+                    while (rank < count && indexes[rank] == start + end) {
+                        output[rank++] = value;
+                    }
+                }
+            }
+        }
+        return output;
+    }
+
     private static void encodeBlock(long[] values, int start, int count, long[] deltas, ByteWriter writer) {
         long minimum = Long.MAX_VALUE;
         for (int index = 0; index < count; index++) {

@@ -12,11 +12,13 @@ import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import org.apache.parquet.format.DataPageHeader;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes chosen rows of the data pages that {@link ChunkEncoder} writes. One thread uses it. */
 final class PageDecoder {
+    /** Between values that are this far apart on average, differences are only summed. */
+    private static final int MIN_SPARSE_DISTANCE = 16;
+
     private long[] decodedValues = {};
     private int[] ascendingIndexes = {};
     private int[] offsets = {};
@@ -27,7 +29,7 @@ final class PageDecoder {
      * @param optional whether the page has definition levels
      */
     ColumnVector decodeRows(
-            DataPageHeader header,
+            PageHeaderFields header,
             ByteReader page,
             SqlType type,
             boolean optional,
@@ -38,7 +40,7 @@ final class PageDecoder {
         Levels.ValueDecoder decoder =
                 (indexes, valueCount) -> decodeValues(header, page, valueType, dictionary, indexes, valueCount);
         if (type.elementType() != null) {
-            return Levels.decodeArrays(page, header.getNum_values(), rowIndexes, count, decoder);
+            return Levels.decodeArrays(page, header.valueCount(), rowIndexes, count, decoder);
         }
         return optional
                 ? Levels.decodeScalars(page, rowIndexes, count, decoder)
@@ -50,12 +52,16 @@ final class PageDecoder {
      * until the next call, and while {@code page} is.
      */
     ColumnVector decodePage(
-            DataPageHeader header, ByteReader page, SqlType type, boolean optional, @Nullable ColumnVector dictionary) {
-        int rowCount = header.getNum_values();
+            PageHeaderFields header,
+            ByteReader page,
+            SqlType type,
+            boolean optional,
+            @Nullable ColumnVector dictionary) {
+        int rowCount = header.valueCount();
         if (ascendingIndexes.length < rowCount) {
             ascendingIndexes = Indexes.createRange(0, rowCount);
         }
-        Levels.ValueDecoder decoder = (indexes, count) -> switch (header.getEncoding()) {
+        Levels.ValueDecoder decoder = (indexes, count) -> switch (header.encoding()) {
             case DELTA_BINARY_PACKED -> decodeDeltas(header, page, type, count);
             case DELTA_LENGTH_BYTE_ARRAY -> decodeStrings(header, page, type, count);
             default ->
@@ -90,24 +96,26 @@ final class PageDecoder {
     }
 
     private ColumnVector decodeValues(
-            DataPageHeader header,
+            PageHeaderFields header,
             ByteReader page,
             SqlType type,
             @Nullable ColumnVector dictionary,
             int[] indexes,
             int count) {
         int endIndex = count == 0 ? 0 : indexes[count - 1] + 1;
-        return switch (header.getEncoding()) {
+        return switch (header.encoding()) {
             case RLE_DICTIONARY ->
                 Objects.requireNonNull(dictionary).gather(decodeEntryNumbers(page, indexes, count), count);
             case DELTA_BINARY_PACKED ->
-                decodeDeltas(header, page, type, endIndex).gather(indexes, count);
+                count < endIndex / MIN_SPARSE_DISTANCE
+                        ? new LongVector(type, count, null, DeltaEncoding.selectValues(page, indexes, count))
+                        : decodeDeltas(header, page, type, endIndex).gather(indexes, count);
             case DELTA_LENGTH_BYTE_ARRAY ->
                 decodeStrings(header, page, type, endIndex).gather(indexes, count);
             case PLAIN -> PlainEncoding.decodeValues(type, page, indexes, count);
             default ->
                 throw new WharfException(
-                        SqlState.DATA_CORRUPTED, "a data page has the unexpected encoding " + header.getEncoding());
+                        SqlState.DATA_CORRUPTED, "a data page has the unexpected encoding " + header.encoding());
         };
     }
 
@@ -122,13 +130,13 @@ final class PageDecoder {
         return entryNumbers;
     }
 
-    private LongVector decodeDeltas(DataPageHeader header, ByteReader page, SqlType type, int maxCount) {
-        long[] values = reserveValues(header.getNum_values());
+    private LongVector decodeDeltas(PageHeaderFields header, ByteReader page, SqlType type, int maxCount) {
+        long[] values = reserveValues(header.valueCount());
         return new LongVector(type, DeltaEncoding.decodeValues(page, maxCount, values), null, values);
     }
 
-    private BytesVector decodeStrings(DataPageHeader header, ByteReader page, SqlType type, int maxCount) {
-        int valueCount = DeltaEncoding.decodeValues(page, maxCount, reserveValues(header.getNum_values()));
+    private BytesVector decodeStrings(PageHeaderFields header, ByteReader page, SqlType type, int maxCount) {
+        int valueCount = DeltaEncoding.decodeValues(page, maxCount, reserveValues(header.valueCount()));
         if (offsets.length <= valueCount) {
             offsets = new int[valueCount + 1];
         }

@@ -13,6 +13,7 @@ import io.wharf.table.cache.FileScan;
 import io.wharf.table.state.StoredFile;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Adds the inherited values of partial files to the reads of {@code storedColumns}, which reads only what a file stores. */
@@ -76,6 +77,13 @@ public record PartialFileCache(DataFileCache storedColumns) implements DataFileC
                 ? new RowResolver(new PartialFile((StoredFile) file).selectRows(columns, positions), columns)
                         .readColumns(columns)
                 : storedColumns.readRows(file, columns, positions);
+    }
+
+    @Override
+    public Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+        return file.inheritsAnyColumn(columns)
+                ? () -> readRows(file, columns, positions)
+                : storedColumns.startRowRead(file, columns, positions);
     }
 
     @Override

@@ -109,12 +109,47 @@ class BlockCacheTest {
                 // A full cache admits the block at its second miss.
                 assertThat(measureLookup(cache, object, new ByteRange(offset, 1)))
                         .isLessThanOrEqualTo(BLOCK_BYTES);
-                assertThat(cache.selectMissingBlocks(object, List.of(new ByteRange(offset, 1)))
-                                .isEmpty())
-                        .isTrue();
+                assertThat(measureLookup(cache, object, new ByteRange(offset, 1)))
+                        .isZero();
                 assertThat(measureLookup(cache, object, hotRange)).isZero();
             }
             assertThat(measureAllocatedBytes()).isLessThanOrEqualTo(MEBIBYTE + BLOCK_BYTES);
+        }
+    }
+
+    @Test
+    void frequentBlocksNeedNoDisk() throws IOException {
+        ObjectReference object = storeObject(MEBIBYTE);
+        ByteRange range = new ByteRange(100_000, 50_000);
+        try (BlockCache cache = openCache(MEBIBYTE)) {
+            assertThat(measureLookup(cache, object, range)).isPositive();
+            Files.delete(cache.getDirectory().getPath(object.getKey(), object.getSizeBytes()));
+            assertThat(measureLookup(cache, object, range)).isZero();
+            store.deleteObject(object.getKey());
+            cache.evictDeletedObjects();
+            assertThat(cache.getSizeBytes()).isZero();
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void oneThreadFetchesSeveralObjectsConcurrently() {
+        List<ObjectReference> objects =
+                Stream.generate(() -> storeObject(MEBIBYTE)).limit(4).toList();
+        ByteRange range = new ByteRange(5, 20_000);
+        CountDownLatch unstartedFetches = new CountDownLatch(objects.size());
+        fetchListener = () -> {
+            unstartedFetches.countDown();
+            Uninterruptibles.awaitUninterruptibly(unstartedFetches);
+        };
+        try (BlockCache cache = openCache(MEBIBYTE)) {
+            List<Supplier<List<ByteBuffer>>> reads = objects.stream()
+                    .map(object -> cache.startAfterMetadata(
+                            object, BlockChecksums.class, () -> cache.startRead(object, List.of(range))))
+                    .toList();
+            for (int index = 0; index < objects.size(); index++) {
+                assertContent(objects.get(index), range, reads.get(index).get().getFirst());
+            }
         }
     }
 
@@ -291,8 +326,11 @@ class BlockCacheTest {
     }
 
     private long measureLookup(BlockCache cache, ObjectReference object, ByteRange range) {
-        return measureFetchedBytes(() -> assertContent(
-                object, range, cache.readRanges(object, List.of(range)).getFirst()));
+        return measureFetchedBytes(() -> {
+            assertContent(
+                    object, range, cache.readRanges(object, List.of(range)).getFirst());
+            cache.awaitWrites();
+        });
     }
 
     private long measureFetchedBytes(Runnable reads) {

@@ -148,10 +148,16 @@ class PagedLayoutTest {
                                 names,
                                 types)
                         .readAllBatches());
-        int[] sample = new Random(1).ints(300, 0, rowCount).sorted().toArray();
-        try (FileChannel channel = FileChannel.open(file);
-                ParquetReader reader = new ParquetReader(
-                        new PageIndex(new FileRangeReader(channel), channel.size()), new FileRangeReader(channel))) {
+        // The fixed positions repeat, and are at the boundaries of miniblocks, blocks and pages.
+        int[] sample = IntStream.concat(
+                        new Random(1).ints(300, 0, rowCount),
+                        IntStream.of(0, 0, 1, 256, 256, 257, 1024, 1025, 4095, 4096, rowCount - 1))
+                .filter(position -> position < rowCount)
+                .sorted()
+                .toArray();
+        try (FileChannel channel = FileChannel.open(file)) {
+            ParquetReader reader = new ParquetReader(
+                    new PageIndex(new FileRangeReader(channel), channel.size()), new FileRangeReader(channel));
             for (int index = 0; index < names.size(); index++) {
                 ColumnVector expected = rows.getColumn(index);
                 assertSameValues(scanned.getColumn(index), expected);

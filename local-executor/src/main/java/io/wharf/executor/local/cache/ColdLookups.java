@@ -1,69 +1,54 @@
 package io.wharf.executor.local.cache;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.table.DataFileCache;
+import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.parquet.ParquetWriter;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Reads single rows of one table's cold files, and loads a file once such reads have cost enough. Thread-safe. */
 final class ColdLookups {
     /** While the cache has free capacity, loads may take this many times as long as the lookups that they will speed up. */
     private static final int FREE_CAPACITY_CREDIT_FACTOR = 8;
 
-    /** Other threads, storage and the collector spend about as much CPU time on a read as its own thread. */
-    private static final int READ_CPU_FACTOR = 2;
+    /** The CPU time of a read on this node and on storage, for each file and for each page. */
+    private static final long FILE_READ_NANOS = 100_000;
 
     private static final long PAGE_READ_NANOS = 15_000;
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    /** A lookup of more pages decodes its files in parallel. */
+    private static final int MAX_SERIAL_PAGE_COUNT = 2048;
 
-    /** Bounds the wait of a lookup for a queued load. */
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
 
     /** The row readers allocate outside the budget of the query. */
     private static final long MAX_GATHERED_BYTES = MemoryPool.HEAP.getHeapBytes() / 16;
 
-    private static final long TRANSFER_TIMEOUT_SECONDS = 10;
-
-    /** The row readers are congested once reads have queued for longer than this, throughout a congestion period. */
-    private static final long MAX_QUEUE_NANOS = Duration.ofMillis(50).toNanos();
-
-    private static final long CONGESTION_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
-
-    /** Reads that wait for loads empty the queue, so congestion is assumed to last this much longer. */
-    private static final long CONGESTION_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final MemoryLimiter STARTED_READS = new MemoryLimiter(MemoryUse.PAGE_READS);
 
     private final ColumnCache cache;
-
-    /** For each file that is loading, a future that completes when its rows no longer need the store. */
-    private final Map<FileStructures, CompletableFuture<Void>> transfers = new ConcurrentHashMap<>();
-
-    private final Semaphore transferPermits = new Semaphore(MAX_QUEUED_LOAD_COUNT);
+    private final TableCache table;
+    private final Set<FileStructures> loadingFiles = ConcurrentHashMap.newKeySet();
 
     /** How much time loads into free capacity may still take. */
     private final AtomicLong creditNanos = new AtomicLong();
 
-    // Guarded by this.
-    private boolean isQueueLong;
-    private long longQueueStartNanos;
-    private long congestionEndNanos = System.nanoTime();
-
-    ColdLookups(ColumnCache cache) {
+    ColdLookups(ColumnCache cache, TableCache table) {
+        this.table = table;
         this.cache = cache;
     }
 
@@ -73,30 +58,65 @@ final class ColdLookups {
         if (estimateLargeValueBytes(found, demand.uses()) > MAX_GATHERED_BYTES) {
             throw new FallbackException("the rows of the lookup are too large for the heap");
         }
+        cancellation.throwIfCancelled();
+        long pageCount = 0;
+        long startedBytes = 0;
+        boolean canStartReads = true;
+        for (TableCache.SegmentRows rows : found) {
+            if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
+                long filePageCount =
+                        estimatePageCount(file, demand, rows.positions().size());
+                pageCount += filePageCount;
+                startedBytes +=
+                        Math.min(DataFileCache.MAX_STARTED_READ_BYTES, filePageCount * ObjectTrailer.BLOCK_BYTES);
+                canStartReads &= file.getFile().isPaged() && !file.getFile().isPartial();
+            }
+        }
+        if (!canStartReads || pageCount > MAX_SERIAL_PAGE_COUNT) {
+            return readInParallel(found, demand, cancellation);
+        }
+        return cancellation.runWithCancellableWaits(getSerialRead(found, demand, startedBytes));
+    }
+
+    /** All fetches start before the first wait. */
+    private Supplier<List<TableCache.SegmentRows>> getSerialRead(
+            List<TableCache.SegmentRows> found, ColumnDemand demand, long startedBytes) {
+        return () -> STARTED_READS.runTask(
+                startedBytes,
+                () -> found.stream().map(rows -> startRead(rows, demand)).toList().stream()
+                        .map(Supplier::get)
+                        .toList());
+    }
+
+    private List<TableCache.SegmentRows> readInParallel(
+            List<TableCache.SegmentRows> found, ColumnDemand demand, Cancellation cancellation) {
         List<CompletableFuture<TableCache.SegmentRows>> tasks = new ArrayList<>();
         // Half of the row readers remain for other lookups.
         Semaphore readPermits = new Semaphore(cache.getPools().getRowReaderCount() / 2);
         for (TableCache.SegmentRows rows : found) {
-            if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
-                Cancellation.acquireCancellably(readPermits, 1);
-                long enqueueTimeNanos = System.nanoTime();
-                tasks.add(CompletableFuture.completedFuture(rows)
-                        .thenComposeAsync(
-                                _ -> {
-                                    try {
-                                        cancellation.throwIfCancelled();
-                                        return startRead(file, rows, demand, enqueueTimeNanos, cancellation);
-                                    } finally {
-                                        readPermits.release();
-                                    }
-                                },
-                                cache.getPools().getRowReaders()));
-            } else {
-                tasks.add(CompletableFuture.completedFuture(rows));
-            }
+            Cancellation.acquireCancellably(readPermits, 1);
+            tasks.add(CompletableFuture.supplyAsync(
+                    () -> {
+                        try {
+                            cancellation.throwIfCancelled();
+                            return startRead(rows, demand).get();
+                        } finally {
+                            readPermits.release();
+                        }
+                    },
+                    cache.getPools().getRowReaders()));
         }
         LoaderPools.awaitTasks(tasks, cancellation);
         return tasks.stream().map(CompletableFuture::resultNow).toList();
+    }
+
+    private Supplier<TableCache.SegmentRows> startRead(TableCache.SegmentRows rows, ColumnDemand demand) {
+        if (!(rows.reader().getStructures() instanceof FileStructures file) || file.recordDemand(demand)) {
+            return () -> rows;
+        }
+        Supplier<RowBatch> values = startColdRead(file, demand, rows.positions().toIntArray());
+        return () ->
+                rows.replaceWithValues(listColumns(demand.uses()), values.get().columns());
     }
 
     private static long estimateLargeValueBytes(List<TableCache.SegmentRows> found, List<ColumnUse> uses) {
@@ -111,102 +131,51 @@ final class ColdLookups {
         return sizeBytes;
     }
 
-    /** During congestion, further reads would only delay the loads, so a read waits for its file's download or amortized load. */
-    private CompletableFuture<TableCache.SegmentRows> startRead(
-            FileStructures file,
-            TableCache.SegmentRows rows,
-            ColumnDemand demand,
-            long enqueueTimeNanos,
-            Cancellation cancellation) {
-        if (detectCongestion(enqueueTimeNanos)) {
-            boolean isAmortized = recordRead(file, demand, System.nanoTime() - enqueueTimeNanos, 0);
-            CompletableFuture<Void> transfer = transfers.get(file);
-            if (transfer != null && !hasCachedBlocks(file, demand.uses())) {
-                return transfer.thenApplyAsync(
-                        _ -> readFileRows(file, rows, demand, cancellation),
-                        cache.getPools().getRowReaders());
-            }
-            if (transfer != null && isAmortized) {
-                return file.requestStructures(demand.uses(), file.estimateMissingBytes(demand.uses()))
-                        .handleAsync(
-                                (_, _) -> readFileRows(file, rows, demand, cancellation),
-                                cache.getPools().getRowReaders());
-            }
-        }
-        return CompletableFuture.completedFuture(readFileRows(file, rows, demand, cancellation));
-    }
-
-    private synchronized boolean detectCongestion(long enqueueTimeNanos) {
-        long nowNanos = System.nanoTime();
-        longQueueStartNanos = isQueueLong ? longQueueStartNanos : nowNanos;
-        isQueueLong = nowNanos - enqueueTimeNanos > MAX_QUEUE_NANOS;
-        if (isQueueLong && nowNanos - longQueueStartNanos > CONGESTION_PERIOD_NANOS) {
-            congestionEndNanos = nowNanos + CONGESTION_HOLD_NANOS;
-        }
-        return congestionEndNanos - nowNanos > 0;
-    }
-
-    private TableCache.SegmentRows readFileRows(
-            FileStructures file, TableCache.SegmentRows rows, ColumnDemand demand, Cancellation cancellation) {
-        cancellation.throwIfCancelled();
-        if (file.recordDemand(demand)) {
-            return rows;
-        }
-        long startNanos = System.nanoTime();
-        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-        TableCache.SegmentRows gathered = rows.replaceWithValues(
-                listColumns(demand.uses()),
-                file.readRows(demand.uses(), rows.positions().toIntArray()).columns());
-        long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
-        if (recordRead(file, demand, System.nanoTime() - startNanos, cpuNanos)
-                && transfers.containsKey(file)
-                && hasCachedBlocks(file, demand.uses())) {
-            // A frequently read file gets priority over the queued ones, and its columns load in parallel.
-            var _ = file.requestStructures(demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true));
-        }
-        return gathered;
-    }
-
-    /** Reads {@code uses} at the ascending {@code positions} on this thread, which may be a loader or a row reader. */
-    RowBatch readRowsDirectly(FileStructures file, List<ColumnUse> uses, int[] positions) {
+    /** Like {@link DataFileCache#startRowRead}, for {@code uses}, on any thread. */
+    Supplier<RowBatch> startRowRead(FileStructures file, List<ColumnUse> uses, int[] positions) {
         ColumnDemand demand = new ColumnDemand(uses, false, 0, ColumnCache.getClockSeconds());
         file.countLookup();
-        if (file.recordDemand(demand)) {
-            return file.readRows(uses, positions);
-        }
-        long startNanos = System.nanoTime();
-        RowBatch rows = file.readRows(uses, positions);
-        long readNanos = System.nanoTime() - startNanos;
-        // A virtual thread has no CPU clock.
-        long pageCount = (long) uses.size()
-                * Math.min(
-                        positions.length,
-                        Math.ceilDiv(file.getFile().getRowCount(), ParquetWriter.SHORT_PAGE_ROW_COUNT));
-        recordRead(file, demand, readNanos, Math.min(readNanos, pageCount * PAGE_READ_NANOS));
-        return rows;
+        return file.recordDemand(demand) ? file.startRowRead(uses, positions) : startColdRead(file, demand, positions);
     }
 
-    /** Returns whether the CPU time of the file's own reads has reached that of its load. Only then may the load evict other columns. */
-    @CanIgnoreReturnValue
-    private boolean recordRead(FileStructures file, ColumnDemand demand, long readNanos, long cpuNanos) {
-        long fileReadNanos = file.addColdReadTime(READ_CPU_FACTOR * cpuNanos);
+    private Supplier<RowBatch> startColdRead(FileStructures file, ColumnDemand demand, int[] positions) {
+        long startNanos = System.nanoTime();
+        Supplier<RowBatch> read = file.startRowRead(demand.uses(), positions);
+        return () -> {
+            RowBatch rows = read.get();
+            long cpuNanos = FILE_READ_NANOS + PAGE_READ_NANOS * estimatePageCount(file, demand, positions.length);
+            recordRead(file, demand, Math.max(cpuNanos, System.nanoTime() - startNanos), cpuNanos);
+            return rows;
+        };
+    }
+
+    private static long estimatePageCount(FileStructures file, ColumnDemand demand, int rowCount) {
+        return (long) demand.uses().size()
+                * Math.min(rowCount, Math.ceilDiv(file.getFile().getRowCount(), ParquetWriter.SHORT_PAGE_ROW_COUNT));
+    }
+
+    /** The load may evict other columns only once the CPU time of the file's own reads has reached that of the load. */
+    private void recordRead(FileStructures file, ColumnDemand demand, long readNanos, long cpuNanos) {
+        long fileReadNanos = file.addColdReadTime(cpuNanos);
         long tableCreditNanos = creditNanos.addAndGet(FREE_CAPACITY_CREDIT_FACTOR * readNanos);
         long missingBytes = file.estimateMissingBytes(demand.uses());
         long loadNanos = missingBytes * ColumnUse.LOAD_NANOS_PER_BYTE;
         BooleanSupplier isLoadAdmitted = () -> (fileReadNanos >= loadNanos
-                        || (tableCreditNanos >= loadNanos && cache.hasFreeCapacity(file, missingBytes)))
+                        || (tableCreditNanos >= loadNanos
+                                && cache.hasFreeCapacity(file, missingBytes)
+                                && table.fitsInCache(demand.uses())))
                 && cache.hasCapacityForLookups(file, missingBytes);
         if (missingBytes > 0
-                && !transfers.containsKey(file)
+                && !loadingFiles.contains(file)
+                && loadingFiles.size() < MAX_QUEUED_LOAD_COUNT
                 && isLoadAdmitted.getAsBoolean()
-                && tryStartLoad(file, demand.uses(), isLoadAdmitted)) {
+                && loadingFiles.add(file)) {
             creditNanos.updateAndGet(credit -> Math.max(0, credit - loadNanos));
+            startLoad(file, demand.uses(), isLoadAdmitted);
+        } else if (missingBytes > 0 && fileReadNanos >= 2 * loadNanos && loadingFiles.contains(file)) {
+            // A frequently read file gets priority over the queued ones, and its columns load in parallel.
+            var _ = file.requestStructures(demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true));
         }
-        return fileReadNanos >= loadNanos;
-    }
-
-    private boolean hasCachedBlocks(FileStructures file, List<ColumnUse> uses) {
-        return cache.getFiles().estimateMissingBytes(file.getFile(), listColumns(uses)) == 0;
     }
 
     static List<ColumnDefinition> listColumns(List<ColumnUse> uses) {
@@ -214,16 +183,7 @@ final class ColdLookups {
     }
 
     /** Fetches the columns of {@code uses}, and then builds those if {@code isLoadAdmitted} still holds. A failure is ignored. */
-    private synchronized boolean tryStartLoad(
-            FileStructures file, List<ColumnUse> uses, BooleanSupplier isLoadAdmitted) {
-        if (transfers.containsKey(file) || !transferPermits.tryAcquire()) {
-            return false;
-        }
-        CompletableFuture<Void> transfer = new CompletableFuture<>();
-        transfers.put(file, transfer);
-        // The timeout also releases the waiting lookups if the pools are closed.
-        var _ = transfer.completeOnTimeout(null, TRANSFER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .thenRun(transferPermits::release);
+    private void startLoad(FileStructures file, List<ColumnUse> uses, BooleanSupplier isLoadAdmitted) {
         Runnable build = () -> {
             if (isLoadAdmitted.getAsBoolean()) {
                 file.buildStructures(uses);
@@ -233,20 +193,11 @@ final class ColdLookups {
         var _ = CompletableFuture.supplyAsync(
                         () -> {
                             cache.getFiles().fetchColumns(file.getFile(), listColumns(uses));
-                            return hasCachedBlocks(file, uses);
+                            return cache.getFiles().estimateMissingBytes(file.getFile(), listColumns(uses)) == 0;
                         },
                         pools.getBackgroundLoaders())
-                .thenCompose(isCached -> {
-                    if (isCached) {
-                        transfer.complete(null);
-                    }
-                    return CompletableFuture.runAsync(
-                            build, isCached ? pools.getLookupLoaders() : pools.getBackgroundLoaders());
-                })
-                .whenComplete((_, _) -> {
-                    transfers.remove(file);
-                    transfer.complete(null);
-                });
-        return true;
+                .thenCompose(isCached -> CompletableFuture.runAsync(
+                        build, isCached ? pools.getLookupLoaders() : pools.getBackgroundLoaders()))
+                .whenComplete((_, _) -> loadingFiles.remove(file));
     }
 }

@@ -85,12 +85,13 @@ public final class ColumnCache implements AutoCloseable {
             long unmapCount = getUnmapCount();
             try {
                 return table.getColdLookups()
-                        .readRowsDirectly(
+                        .startRowRead(
                                 structures,
                                 columns.stream()
                                         .map(column -> new ColumnUse(column, ColumnUse.Kind.VALUES))
                                         .toList(),
-                                positions);
+                                positions)
+                        .get();
             } catch (IllegalStateException | CompletionException failure) {
                 recoverFromEviction(failure, unmapCount);
             }
@@ -207,6 +208,10 @@ public final class ColumnCache implements AutoCloseable {
     /** Returns whether {@code sizeBytes} of {@code file} leave a third of the disk budget free. */
     boolean hasFreeCapacity(FileStructures file, long sizeBytes) {
         return fitsInHeap(file, sizeBytes) || hasFreeDiskCapacity(sizeBytes);
+    }
+
+    boolean fitsWhenEmpty(long rowCount, long rowBytes) {
+        return rowCount <= ColumnStorage.MAX_HEAP_ROW_COUNT || rowCount * rowBytes <= storage.getDiskCapacityBytes();
     }
 
     boolean hasFreeDiskCapacity(long sizeBytes) {

@@ -32,7 +32,7 @@ final class ColumnStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ColumnStorage.class);
 
     /** Compaction soon replaces a file with fewer rows, so writing its structures to disk would be wasted. */
-    private static final int MAX_HEAP_ROW_COUNT = 400_000;
+    static final int MAX_HEAP_ROW_COUNT = 400_000;
 
     /** Each file is charged at least this share of the budget, since Linux allows a process 65,530 mappings by default. */
     private static final int MAX_MAPPING_COUNT = 30_000;

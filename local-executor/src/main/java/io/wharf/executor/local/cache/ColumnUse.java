@@ -37,8 +37,17 @@ public record ColumnUse(
     /** Returns a typical size of the structure in {@code file}. */
     long estimateSizeBytes(DataFile file) {
         return (long) file.getRowCount()
-                * (kind == Kind.VALUES && column.type().getVectorKind() != VectorKind.LONG
+                * (hasStrings()
                         ? Math.max(BYTES_PER_STRING, file.estimateLargeValueBytes(column.id()))
                         : BYTES_PER_NUMBER);
+    }
+
+    /** Returns a typical size of the structure for each row, unless the values are large. */
+    int estimateRowBytes() {
+        return hasStrings() ? BYTES_PER_STRING : BYTES_PER_NUMBER;
+    }
+
+    private boolean hasStrings() {
+        return kind == Kind.VALUES && column.type().getVectorKind() != VectorKind.LONG;
     }
 }

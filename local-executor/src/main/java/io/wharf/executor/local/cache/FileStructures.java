@@ -12,12 +12,12 @@ import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The structures of one data file. Times are in units of {@link ColumnCache#getClockSeconds}. */
@@ -138,6 +138,11 @@ final class FileStructures extends SegmentStructures<FileColumn> {
 
     /** Returns the values of {@code uses} at the ascending {@code positions}. It reads from Parquet only the columns that are not cached. */
     RowBatch readRows(List<ColumnUse> uses, int[] positions) {
+        return startRowRead(uses, positions).get();
+    }
+
+    /** Like {@link io.wharf.table.DataFileCache#startRowRead}, for {@link #readRows}. */
+    Supplier<RowBatch> startRowRead(List<ColumnUse> uses, int[] positions) {
         List<@Nullable ColumnVector> cachedVectors = new ArrayList<>(uses.size());
         List<ColumnDefinition> missingColumns = new ArrayList<>();
         for (ColumnUse use : uses) {
@@ -148,15 +153,15 @@ final class FileStructures extends SegmentStructures<FileColumn> {
                 missingColumns.add(use.column());
             }
         }
-        Iterator<ColumnVector> readVectors = missingColumns.isEmpty()
-                ? Collections.emptyIterator()
-                : cache.getFiles()
-                        .readRows(file, missingColumns, positions)
-                        .columns()
-                        .iterator();
-        List<ColumnVector> vectors = new ArrayList<>(uses.size());
-        cachedVectors.forEach(vector -> vectors.add(vector != null ? vector : readVectors.next()));
-        return new RowBatch(vectors, positions.length);
+        Supplier<RowBatch> missingValues = missingColumns.isEmpty()
+                ? () -> new RowBatch(List.of(), positions.length)
+                : cache.getFiles().startRowRead(file, missingColumns, positions);
+        return () -> {
+            Iterator<ColumnVector> readVectors = missingValues.get().columns().iterator();
+            List<ColumnVector> vectors = new ArrayList<>(uses.size());
+            cachedVectors.forEach(vector -> vectors.add(vector != null ? vector : readVectors.next()));
+            return new RowBatch(vectors, positions.length);
+        };
     }
 
     boolean hasValues(ColumnDefinition column) {

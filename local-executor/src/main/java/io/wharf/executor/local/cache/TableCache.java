@@ -78,9 +78,12 @@ public final class TableCache {
 
     private volatile long lastListedSeconds;
 
+    /** The size of the table in a recent snapshot. */
+    private volatile long recentRowCount;
+
     TableCache(ColumnCache cache) {
         this.cache = cache;
-        this.coldLookups = new ColdLookups(cache);
+        this.coldLookups = new ColdLookups(cache, this);
     }
 
     public TableUsage getUsage() {
@@ -115,6 +118,20 @@ public final class TableCache {
             usage.recordScan(uses, demand.clockSeconds());
         }
         return coldFiles;
+    }
+
+    /** Returns whether the cache could hold {@code uses} for the whole table. Otherwise only the files that are read most are worth a load. */
+    boolean fitsInCache(List<ColumnUse> uses) {
+        return fitsInCache(uses, recentRowCount);
+    }
+
+    /** Returns whether an empty cache could hold {@code uses} for {@code rowCount} rows. */
+    public boolean fitsInCache(List<ColumnUse> uses, long rowCount) {
+        long rowBytes = 0;
+        for (ColumnUse use : uses) {
+            rowBytes += use.estimateRowBytes();
+        }
+        return cache.fitsWhenEmpty(rowCount, rowBytes);
     }
 
     private static void countLookup(SegmentReader reader) {
@@ -321,6 +338,7 @@ public final class TableCache {
     private List<ColdFile> findColdFiles(TableSnapshot table, List<SegmentReader> readers, ColumnDemand demand) {
         if (recentSnapshot == null) {
             recentSnapshot = table;
+            recentRowCount = table.getRowCount();
         }
         List<ColdFile> coldFiles = new ArrayList<>();
         for (SegmentReader reader : readers) {

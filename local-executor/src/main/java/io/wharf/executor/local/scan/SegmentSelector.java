@@ -70,25 +70,37 @@ record SegmentSelector(
         if (primaryKeys != null) {
             return selectByPrimaryKeys(primaryKeys);
         }
-        List<SegmentReader> readers =
-                tryOpenSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
-        if (readers != null) {
-            return scanReaders(readers, probes, storedIndexes, firstRows);
+        List<IndexProbe> columnProbes = listColumnProbes(probes);
+        List<ColumnUse> uses = listUses(columnProbes);
+        List<Segment> segments =
+                tryPruneSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
+        if (segments != null && (storedIndexes.isEmpty() || cache.fitsInCache(uses, countFileRows(segments)))) {
+            return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
         }
-        BoundScan scan =
-                new StoredIndexSelector(this, storedIndexes, probes).trySelectRows(table.getRowCount(), firstRows);
-        return scan != null
-                ? scan
-                : scanReaders(Objects.requireNonNull(tryOpenSegments(Integer.MAX_VALUE)), probes, List.of(), null);
+        BoundScan scan = new StoredIndexSelector(this, storedIndexes, probes)
+                .trySelectRows(segments == null ? table.getRowCount() : countFileRows(segments), firstRows);
+        if (scan != null) {
+            return scan;
+        }
+        segments = segments != null ? segments : Objects.requireNonNull(tryPruneSegments(Integer.MAX_VALUE));
+        return scanReaders(openSegments(segments), uses, probes, columnProbes, List.of(), null);
+    }
+
+    private static long countFileRows(List<Segment> segments) {
+        long rowCount = 0;
+        for (Segment segment : segments) {
+            rowCount += segment.data() instanceof DataFile file ? file.getRowCount() : 0;
+        }
+        return rowCount;
     }
 
     private BoundScan scanReaders(
             List<SegmentReader> readers,
+            List<ColumnUse> uses,
             List<IndexProbe> probes,
+            List<IndexProbe> columnProbes,
             List<IndexAccess> storedIndexes,
             @Nullable FirstRowConsumer firstRows) {
-        List<IndexProbe> columnProbes = listColumnProbes(probes);
-        List<ColumnUse> uses = listUses(columnProbes);
         boolean hasStoredIndex = false;
         for (IndexAccess index : storedIndexes) {
             hasStoredIndex |= index.hasEquality(columnProbes);
@@ -128,15 +140,16 @@ record SegmentSelector(
                 execution.getContext().session().getTimeZone());
     }
 
-    /** Opens the segments that statistics do not exclude. Returns null, without visiting all, if they are about {@code maxCount} or more. */
-    private @Nullable List<SegmentReader> tryOpenSegments(int maxCount) {
+    /** Returns the segments that statistics do not exclude. Returns null, without visiting all, if they are about {@code maxCount} or more. */
+    private @Nullable List<Segment> tryPruneSegments(int maxCount) {
         Predicate<StatisticsSource> mayMatch = bindFileTest();
         int[] matchCount = {0};
         List<Segment> segments = table.selectSegments(
                 files -> matchCount[0] < maxCount && mayMatch.test(files) && ++matchCount[0] < maxCount);
-        if (matchCount[0] == maxCount) {
-            return null;
-        }
+        return matchCount[0] == maxCount ? null : segments;
+    }
+
+    private List<SegmentReader> openSegments(List<Segment> segments) {
         List<SegmentReader> readers = new ArrayList<>(segments.size());
         segments.forEach(segment -> readers.add(cache.openSegment(segment)));
         return readers;
