@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
@@ -70,7 +71,7 @@ final class OwnerClient {
             OwnerRequest addressedRequest = addressRequest(request, lease.epoch());
             OwnerResponse response = isSuspected(lease) || isSilent(lease)
                     ? NOT_DELIVERED
-                    : callOwner(lease, addressedRequest, timeout).join();
+                    : awaitResponse(lease, addressedRequest, timeout);
             if (response.getStatus() != Status.NOT_OWNER) {
                 if (response.getStatus() == Status.OK) {
                     ownerMaxTailBytes = response.getMaxTailBytes();
@@ -95,7 +96,23 @@ final class OwnerClient {
         }
     }
 
-    long getMaxTailBytes() {
+    /**
+ * Stops waiting once the lease has moved, which a holder without storage cannot learn. An announcement changes nothing and is sent again.
+ * The log decides a commit; one at a silent holder waits for {@code timeout}, after which it is refused instead of repeated.
+ */
+private OwnerResponse awaitResponse(Lease lease, OwnerRequest request, Duration timeout) {
+CompletableFuture<OwnerResponse> call = callOwner(lease, request, timeout);
+if (request.hasCommit()) {
+return awaitOwner(lease, call, NO_RESPONSE, () -> respondsPromptly(lease));
+}
+return request.hasAnnounce() ? awaitOwner(lease, call, NOT_DELIVERED) : call.join();
+}
+
+private boolean respondsPromptly(Lease lease) {
+return node.membership().getTopology().findHolder(lease).map(node.peers()::checkResponse).filter(response -> completesInCheckInterval(response) && response.join()).isPresent();
+}
+
+long getMaxTailBytes() {
         long reportedBytes = ownerMaxTailBytes;
         return reportedBytes == 0 ? node.getOptions().maxTailBytes() : reportedBytes;
     }
@@ -168,6 +185,10 @@ final class OwnerClient {
 
     /** Returns the result of {@code call} to the holder of {@code lease}, or {@code fallback} if the lease moves while the call is slow. */
     private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback) {
+return awaitOwner(lease, call, fallback, () -> true);
+}
+
+private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback, BooleanSupplier allowsFallback) {
         if (lease.isHeldBy(node.membership().getNode())) {
             return call.join();
         }
@@ -175,7 +196,7 @@ final class OwnerClient {
             node.membership().getTopology().findHolder(lease).ifPresent(node.peerSaturation()::requestRefresh);
             var _ = completesInCheckInterval(
                     CompletableFuture.anyOf(call, node.membership().requestRefresh(LEASE_CHECK_INTERVAL)));
-            if (!call.isDone() && !findLease().equals(Optional.of(lease))) {
+            if (!call.isDone() && !findLease().equals(Optional.of(lease)) && allowsFallback.getAsBoolean() && !call.isDone()) {
                 return fallback;
             }
         }

@@ -227,7 +227,7 @@ public final class CommitSimulation {
         });
     }
 
-    private void waitUntil(String description, BooleanSupplier condition) {
+    void waitUntil(String description, BooleanSupplier condition) {
         long deadlineNanos = scheduler.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(scheduler.getNowNanos())

@@ -1,5 +1,8 @@
 package io.wharf.cluster.simulation;
 
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.WharfException;
+import io.wharf.common.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.catalog.NodeRecord;
@@ -7,7 +10,7 @@ import io.wharf.cluster.inprocess.CounterTable;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** One event in an otherwise healthy cluster with the default timeouts. It checks the write gap, in virtual time, and who has the lease. */
+/** One event in an otherwise healthy cluster with the default timeouts. It checks the write gap, in virtual time, who has the lease, and that exactly the acknowledged writes apply. */
 public final class FailoverSimulation {
     private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
     private static final Duration EVENT_DURATION = Duration.ofSeconds(7);
@@ -18,7 +21,7 @@ public final class FailoverSimulation {
     private final Scheduler scheduler;
     private long committedAtNanos;
     private long maxGapNanos;
-    private int failureCount;
+    private int failureCount; private long acknowledgedCount; private long unknownCount; private long finalValue; private boolean writerStopped;
 
     private FailoverSimulation(CommitSimulation simulation) {
         this.simulation = simulation;
@@ -37,7 +40,7 @@ public final class FailoverSimulation {
         simulation.startCluster();
         SimulatedNode writer = simulation.nodes.getLast();
         committedAtNanos = scheduler.getNowNanos();
-        writer.startOperation(workload -> commitContinuously(workload, event));
+        writer.startOperation(this::commitContinuously);
         scheduler.sleepNanos(SETTLING_TIME.toNanos() + scheduler.drawNanos(Duration.ofSeconds(1)));
 
         injectEvent(event, simulation.nodes.getFirst(), writer);
@@ -56,36 +59,47 @@ public final class FailoverSimulation {
                 .as("the lease has moved")
                 .isEqualTo(event.movesLease);
         if (event == FailoverEvent.ROLLING_RESTART) {
-            assertThat(failureCount).as("failed writes").isZero();
-        }
+            assertThat(failureCount).as("failed writes").isZero(); }
+writerStopped = true;
+simulation.nodes.forEach(node -> node.store.extraLatency = Duration.ZERO);
+simulation.waitUntil("the writer reads its counter", () -> finalValue > 0);
+assertThat(finalValue).as("the counter").isBetween(acknowledgedCount, acknowledgedCount + unknownCount);
     }
 
-    /** An update may announce a delete file, which no standby may delay. An owner without storage would refuse it before any put. */
-    private void commitContinuously(Workload workload, FailoverEvent event) {
+    /** An update may announce a delete file, which no standby may delay. */
+    private void commitContinuously(Workload workload) {
         CounterTable counters = new CounterTable(
                 workload.service.openDatabase(CommitSimulation.MAIN_DATABASE),
                 workload.service.getEnvironment().tableStorage());
-        while (true) {
+        while (!writerStopped) {
             if (workload.tryOperation(
-                    event == FailoverEvent.STORAGE_PARTITION
-                            ? () -> counters.putCounter(scheduler.getNowNanos(), 1)
-                            : () -> counters.incrementCounter(1))) {
+                    () -> incrementCounter(counters))) {
                 recordCommit();
             } else {
-                failureCount++;
-            }
-            scheduler.sleepNanos(WRITE_INTERVAL.toNanos());
-        }
+                failureCount++; } scheduler.sleepNanos(WRITE_INTERVAL.toNanos()); }
+try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
+finalValue = counters.readCounters(snapshot).get(1L);
+}
     }
 
-    private void recordCommit() {
+    private void incrementCounter(CounterTable counters) {
+try {
+counters.incrementCounter(1);
+} catch (WharfException e) {
+unknownCount += e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? 1 : 0;
+throw e;
+}
+acknowledgedCount++;
+}
+
+private void recordCommit() {
         maxGapNanos = Math.max(maxGapNanos, scheduler.getNowNanos() - committedAtNanos);
         committedAtNanos = scheduler.getNowNanos();
     }
 
     private void injectEvent(FailoverEvent event, SimulatedNode owner, SimulatedNode writer) {
         long endNanos = scheduler.getNowNanos() + EVENT_DURATION.toNanos();
-        owner.store.appliesFailedRequests = false;
+        
         switch (event) {
             case KILL -> owner.killProcess();
             case PAUSE -> owner.process.pausedUntilNanos = endNanos;
@@ -94,7 +108,8 @@ public final class FailoverSimulation {
                 owner.store.unavailableUntilNanos = endNanos;
             }
             case STORAGE_PARTITION -> owner.store.unavailableUntilNanos = endNanos;
-            case ZONE_LOSS ->
+            case COMPUTE_PARTITION -> cutLinks(owner);
+case ZONE_LOSS ->
                 simulation.nodes.stream()
                         .filter(node -> node.address.sharesZoneWith(owner.address))
                         .forEach(node -> node.process.pausedUntilNanos = endNanos);

@@ -32,8 +32,7 @@ final class SimulatedStore implements ObjectStore {
     /** Log entries with transactions are refused until this time, although one replica may still accept them. */
     long fullUntilNanos;
 
-    /** Whether a request that fails may still take effect. */
-    boolean appliesFailedRequests = true;
+    
 
     /** Added to every request. */
     Duration extraLatency = Duration.ZERO;
@@ -188,7 +187,7 @@ final class SimulatedStore implements ObjectStore {
 
     /** The request is lost, or takes effect before or long after its caller has given up. */
     private void abandonRequest(String description, Supplier<?> operation) {
-        if (appliesFailedRequests && scheduler.random.nextBoolean()) {
+        if ( scheduler.random.nextBoolean()) {
             applyRequest(description, operation, scheduler.random.nextBoolean() ? MAX_LATENCY : MAX_LATE_DELAY);
         }
     }

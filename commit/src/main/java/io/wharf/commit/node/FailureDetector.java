@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-    private static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
+    static final ByteString UNREACHABLE = ByteString.copyFromUtf8("unreachable");
 
     /** A pause of the owner, or the end of a slow period of storage itself, causes fewer slow reports than this. */
     private static final int MIN_SLOW_REPORT_COUNT = 6;
@@ -205,7 +205,7 @@ public final class FailureDetector {
         NodeRecord node = membership.getTopology().nodes().get(nodeId);
         return node == null
                 ? CompletableFuture.completedFuture(ByteString.EMPTY)
-                : pingNode(node, options.heartbeatInterval().multipliedBy(2))
+                : pingNode(node, options.heartbeatInterval().multipliedBy(3).dividedBy(2))
                         .handle((_, failure) -> failure == null ? ByteString.EMPTY : UNREACHABLE);
     }
 

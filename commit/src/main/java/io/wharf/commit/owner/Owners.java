@@ -46,6 +46,9 @@ public final class Owners {
 
     private boolean stopped;
 
+/** When the last request arrived for which this node reads files before it puts an entry. */
+private volatile long fileRequestAtNanos;
+
     public Owners(
             Membership membership,
             Replicas replicas,
@@ -56,7 +59,7 @@ public final class Owners {
         this.replicas = replicas;
         this.prefetcher = prefetcher;
         this.environment = environment;
-        this.executor = executor;
+        this.executor = executor; this.fileRequestAtNanos = environment.ticker().read();
         this.stateLimit = new OwnedStateLimit(replicas.getMemoryAccount());
         this.nodeTailLimit = new NodeTailLimit(environment.options().maxTailBytes(), membership.getWriteProbe());
     }
@@ -112,7 +115,7 @@ public final class Owners {
             return CompletableFuture.completedFuture(Responses.NOT_OWNER);
         }
         commitRequestBytes.add(request.getSerializedSize());
-        if (request.hasAnnounce()) {
+        if (request.hasAnnounce()) { fileRequestAtNanos = environment.ticker().read();
             ByteString changes = request.getAnnounce().getChanges();
             Duration timeout = Duration.ofMillis(request.getAnnounce().getTimeoutMillis());
             return CompletableFuture.allOf(
@@ -131,7 +134,7 @@ public final class Owners {
         } else if (pending.uploads().isEmpty()) {
             loop.submitRequest(pending);
         } else {
-            executor.execute(() -> submitWithDeleteFiles(loop, pending));
+            fileRequestAtNanos = environment.ticker().read(); executor.execute(() -> submitWithDeleteFiles(loop, pending));
         }
         return pending.response();
     }
@@ -205,12 +208,12 @@ public final class Owners {
         return owners.values().stream().map(Owner::findActiveLoop).anyMatch(loop -> loop != null && loop.isSlow());
     }
 
-    /** Returns whether a put or a heartbeat is slow, and no other write of this node has completed meanwhile. A stalled owner waits for its eviction instead. */
+    /** Returns whether a put, a request with files or a heartbeat is slow, and no other write of this node has completed meanwhile. A stalled owner waits for its eviction instead. */
     public boolean areWritesBlocked() {
-        long delayNanos = membership.getWriteProbe().getLastWriteAgeNanos() - CommitLoop.SLOW_PUT_NANOS;
+        long ageNanos = membership.getWriteProbe().getLastWriteAgeNanos(); long delayNanos = ageNanos - CommitLoop.SLOW_PUT_NANOS;
         return delayNanos > 0
                 && !hasStalledOwner()
-                && (delayNanos > environment.options().heartbeatInterval().toNanos() || hasSlowOwner());
+                && (delayNanos > environment.options().heartbeatInterval().toNanos() || environment.ticker().read() - fileRequestAtNanos < ageNanos || hasSlowOwner());
     }
 
     /** Returns the {@link CommitLoad} of each owned database that has one, by database id. */

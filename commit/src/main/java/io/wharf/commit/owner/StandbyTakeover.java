@@ -1,5 +1,8 @@
 package io.wharf.commit.owner;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import io.wharf.commit.node.ReachabilityVote;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -25,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the leases of a watched owner that shows no activity, well before it is evicted. The owner keeps its sessions and locks, so a
- * wrong decision costs only a fence. Any answer to a ping, heartbeat or commit leaves the decision to {@link FailureDetector}, and so does
- * slow storage. One thread uses it.
+ * Takes the leases of a watched owner that cannot serve, well before it is evicted. The owner keeps its sessions and locks, so a
+ * wrong decision costs only a fence. A write that reaches storage may be late or unacknowledged, so it protects the owner only if the owner does not
+ * report blocked writes, and no majority finds it unreachable. Slow storage leaves the decision to {@link FailureDetector}. One thread uses it.
  */
 public final class StandbyTakeover {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyTakeover.class);
@@ -46,11 +49,20 @@ public final class StandbyTakeover {
     private static final class Watch {
         final AtomicBoolean responded = new AtomicBoolean();
 
-        /** False until the first response, and from when the owner has written without responding until the next. */
+        /** The last heartbeat that storage has acknowledged to the owner, according to its responses. */
+final AtomicLong heartbeatSequence = new AtomicLong();
+
+/** The value of {@link #silentNanos} at the last response that reported blocked writes. */
+volatile long blockedAtSilentNanos;
+
+/** Whether a majority cannot reach the owner. The vote starts with each {@link #baseline}. */
+CompletableFuture<Boolean> unreachable = CompletableFuture.completedFuture(false);
+
+/** False until the first response, and from when a silent owner has proved active until the next. */
         boolean armed;
 
         /** Without the time in which this node was paused. */
-        long silentNanos;
+        volatile long silentNanos;
 
         @Nullable
         Progress baseline;
@@ -125,9 +137,9 @@ public final class StandbyTakeover {
         watch.armed |= responded;
         if (responded || isStorageSlow || !watch.armed) {
             watch.silentNanos = 0;
-            watch.baseline = null;
+            watch.blockedAtSilentNanos = 0; watch.baseline = null;
         } else {
-            watch.silentNanos += elapsedNanos;
+            long previousNanos = watch.silentNanos; watch.silentNanos = previousNanos + elapsedNanos;
         }
     }
 
@@ -139,9 +151,13 @@ public final class StandbyTakeover {
                         ByteString.EMPTY,
                         environment.options().failureTimeout())
                 .thenAccept(payload -> {
-                    if (!Messages.parseMessage(PingResponse.parser(), payload).getWritesBlocked()) {
-                        watch.responded.set(true);
-                    }
+                    PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
+long sequence = response.getHeartbeatSequence();
+if (watch.heartbeatSequence.getAndAccumulate(sequence, Math::max) < sequence || !response.getWritesBlocked()) {
+watch.responded.set(true);
+} else {
+watch.blockedAtSilentNanos = watch.silentNanos;
+}
                 });
     }
 
@@ -149,7 +165,8 @@ public final class StandbyTakeover {
         Progress baseline = watch.baseline;
         if (baseline == null) {
             if (watch.silentNanos >= timeoutNanos / BASELINE_DIVISOR) {
-                watch.baseline = readProgress(
+                watch.unreachable = ReachabilityVote.confirmUnreachable(owner, membership.getNode(), membership.getTopology(), peers, environment.options().failureTimeout());
+watch.baseline = readProgress(
                         owner,
                         databases.stream()
                                 .flatMap(database -> findLoadedReplica(database).stream())
@@ -160,19 +177,24 @@ public final class StandbyTakeover {
             }
             return false;
         }
-        long delayNanos = membership.getResponseDelay().getDelayNanos()
-                + baseline.heartbeat().map(Heartbeat::responseDelayNanos).orElse(0L);
-        if (watch.silentNanos
-                < timeoutNanos
-                        + rank * environment.options().heartbeatInterval().toNanos()
-                        + RESPONSE_DELAY_FACTOR * delayNanos) {
-            return false;
-        }
-        watch.armed = readProgress(owner, baseline.replicas()).equals(baseline);
-        return watch.armed && !watch.responded.get();
-    }
+        if (!hasTimedOut(watch, rank, baseline)) {
+return false;
+}
+Progress progress = readProgress(owner, baseline.replicas());
+boolean isVotePending = !watch.unreachable.isDone();
+boolean suspected = progress.equals(baseline)
+ || watch.silentNanos - watch.blockedAtSilentNanos <= timeoutNanos / BASELINE_DIVISOR || watch.unreachable.getNow(false);
+watch.armed = suspected || isVotePending;
+return suspected && hasTimedOut(watch, rank, progress) && !watch.responded.get();
+}
 
-    private Progress readProgress(NodeRecord owner, List<Replica> activeReplicas) {
+private boolean hasTimedOut(Watch watch, int rank, Progress progress) {
+long delayNanos = membership.getResponseDelay().getDelayNanos()
++ progress.heartbeat().map(Heartbeat::responseDelayNanos).orElse(0L);
+return watch.silentNanos >= timeoutNanos + rank * environment.options().heartbeatInterval().toNanos() + RESPONSE_DELAY_FACTOR * delayNanos;
+}
+
+private Progress readProgress(NodeRecord owner, List<Replica> activeReplicas) {
         activeReplicas.forEach(Replica::confirmHead);
         return new Progress(
                 catalog.findCurrentHeartbeat(owner),
