@@ -142,7 +142,7 @@ public final class CommitService implements AutoCloseable {
         return service;
     }
 
-    /** Like {@link #start}, but until {@link #markWarm} the node takes only the leases that have no running holder. */
+    /** Like {@link #start}, but it waits for no takeover, and until {@link #markWarm} the node takes only the leases that have no running holder. */
     public static CommitService startCold(NodeAddress address, CommitEnvironment environment) {
         environment.clock().sampleStorage(environment.store());
         RpcServer server = environment.transport().createServer();
@@ -155,8 +155,7 @@ public final class CommitService implements AutoCloseable {
             server.close();
             throw e;
         }
-        service.awaitOwnedDatabases();
-        return service;
+        service.writeFirstHeartbeat(); return service;
     }
 
     /** Returns whether this node has not crashed and another of its group is up, so that no client waits for its start. */
@@ -164,7 +163,9 @@ public final class CommitService implements AutoCloseable {
         return !getNode().recovered() && getTopology().hasGroupPeer(getNode());
     }
 
-    /** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
+    
+
+/** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
     public void preloadGroupDatabases() {
         List<NodeRecord> watchers = getTopology().getWatchers(getNode());
         if (isPlannedStart() && !watchers.isEmpty()) {
@@ -476,9 +477,18 @@ public final class CommitService implements AutoCloseable {
         }
     }
 
-    private void awaitOwnedDatabases() {
-        try {
-            leaseTransfers.reclaimLeases();
+    /** Starting nodes wait for it before they register. */
+private void writeFirstHeartbeat() {
+try {
+tasks.writeHeartbeat();
+} catch (StoreUnavailableException | WharfException e) {
+LOG.warn("the first lease renewal failed: {}", e.getMessage());
+}
+}
+
+private void awaitOwnedDatabases() { try {
+// Clients wait for a node that has crashed, so it takes its leases back in the background.
+if (!getNode().recovered()) { leaseTransfers.reclaimLeases(); }
             long deadlineNanos = System.nanoTime() + LeaseTransfers.TAKEOVER_TIMEOUT.toNanos();
             for (DatabaseRecord database : getTopology().getLiveDatabases()) {
                 if (database.lease().isHeldBy(getNode())) {

@@ -37,8 +37,10 @@ public final class DuckDbInstance implements AutoCloseable {
         parallel = settings.threadCount() > 1;
     }
 
-    public static DuckDbInstance open(DuckDbSettings settings) {
-        Reflection.initialize(FileCalls.class);
+    /** Unpacks and links the native library, unless it is loaded. */
+public static void loadLibrary() { Reflection.initialize(FileCalls.class); }
+
+public static DuckDbInstance open(DuckDbSettings settings) { loadLibrary();
         DuckDbInstance instance = new DuckDbInstance(settings);
         try (DuckDbConnection connection = instance.connect()) {
             OptimizerRules.restrictRules(connection);

@@ -1,5 +1,6 @@
 package io.wharf.commit.node;
 
+import io.wharf.catalog.NodeAddress;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -59,18 +60,22 @@ public final class RegistrationCheck {
         });
     }
 
-    /** Blocks for at most the failure timeout. The record of {@code nodeId} is left to its registration. */
-    public static void evictUnconfirmedNodes(String nodeId, CommitEnvironment environment) {
+    /**
+ * Blocks for at most the failure timeout. The record of {@code address} is left to its registration. The first node to register takes all
+ * leases, so one whose group no database prefers waits for that timeout even if all others refuse connections.
+ */
+    public static void evictUnconfirmedNodes(NodeAddress address, CommitEnvironment environment) {
         Catalog catalog = new Catalog(environment.store());
         Topology topology = catalog.readTopology();
         List<NodeRecord> nodes = topology.getUpNodes().stream()
-                .filter(node -> !node.getNodeId().equals(nodeId))
+                .filter(node -> !node.getNodeId().equals(address.nodeId()))
                 .toList();
         if (nodes.isEmpty()) {
             return;
         }
         CommitOptions options = environment.options();
-        Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
+        boolean isPreferred = topology.getLiveDatabases().stream().anyMatch(database -> database.preferredGroup().equals(address.groupName()));
+Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
         Map<NodeRecord, Optional<Heartbeat>> firstHeartbeats = new HashMap<>();
         long deadlineNanos =
                 environment.ticker().read() + options.failureTimeout().toNanos();
@@ -84,7 +89,7 @@ public final class RegistrationCheck {
                             }
                         });
             }
-            while (crashedNodes.size() < nodes.size() && environment.ticker().read() - deadlineNanos < 0) {
+            while ((!isPreferred || crashedNodes.size() < nodes.size()) && environment.ticker().read() - deadlineNanos < 0) {
                 for (NodeRecord node : nodes) {
                     Optional<Heartbeat> heartbeat = catalog.findHeartbeat(node.getNodeId());
                     if (!firstHeartbeats.computeIfAbsent(node, _ -> heartbeat).equals(heartbeat)) {

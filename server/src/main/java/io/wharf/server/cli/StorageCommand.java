@@ -1,6 +1,6 @@
 package io.wharf.server.cli;
 
-import io.wharf.server.node.HeapPreallocator;
+
 import io.wharf.server.node.StorageProcess;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -50,7 +50,7 @@ final class StorageCommand implements Callable<Integer> {
         if (format) {
             process.formatDirectory();
         } else {
-            HeapPreallocator.startPreallocation();
+            
             process.runNode(options.createRuntime(), zoneName, trustDisk, acceptDataLoss);
         }
         return 0;

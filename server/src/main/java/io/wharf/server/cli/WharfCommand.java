@@ -1,5 +1,6 @@
 package io.wharf.server.cli;
 
+import java.util.List;
 import com.google.common.io.Closer;
 import io.wharf.bench.BenchCommand;
 import io.wharf.bench.faults.StoreProvider;
@@ -26,7 +27,12 @@ import picocli.CommandLine.Command;
 @Command(
         name = "wharf",
         description = "A data warehouse in which isolated compute groups share one copy of the data.",
-        subcommands = {
+        
+        mixinStandardHelpOptions = true,
+        version = "Wharf 0.1.0",
+        scope = CommandLine.ScopeType.INHERIT)
+public final class WharfCommand implements StoreProvider {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             LoadCommand.class,
@@ -39,12 +45,10 @@ import picocli.CommandLine.Command;
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class
-        },
-        mixinStandardHelpOptions = true,
-        version = "Wharf 0.1.0",
-        scope = CommandLine.ScopeType.INHERIT)
-public final class WharfCommand implements StoreProvider {
-    private WharfCommand() {}
+        );
+private static final List<Class<?>> NODE_SUBCOMMANDS = List.of(StorageCommand.class, WitnessCommand.class, ComputeCommand.class);
+
+private WharfCommand() {}
 
     public static void main(String[] arguments) {
         // With the default, virtual threads poll the sockets, and some connections starve while all carriers are busy.
@@ -53,7 +57,9 @@ public final class WharfCommand implements StoreProvider {
         Security.setProperty("networkaddress.cache.ttl", "2");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         HeapTarget.findZgcOldGeneration().ifPresent(HeapTarget::startUpdates);
-        System.exit(createCommandLine().execute(arguments));
+        // Reflection on all subcommands would delay a node's start.
+List<Class<?>> nodeSubcommands = NODE_SUBCOMMANDS.stream().filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])).toList();
+System.exit(createCommandLine(nodeSubcommands.isEmpty() ? SUBCOMMANDS : nodeSubcommands).execute(arguments));
     }
 
     @Override
@@ -67,8 +73,12 @@ public final class WharfCommand implements StoreProvider {
         return Optional.of(connection.getStore());
     }
 
-    static CommandLine createCommandLine() {
-        return new CommandLine(new WharfCommand())
+    
+
+private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+CommandLine root = new CommandLine(new WharfCommand());
+subcommands.forEach(root::addSubcommand);
+return root
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, commandLine, _) -> {
                     commandLine.getErr().println("wharf: " + describeFailure(exception));

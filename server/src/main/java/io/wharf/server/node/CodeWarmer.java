@@ -67,7 +67,11 @@ record CodeWarmer(Configuration configuration, Path directory) {
                         .anyMatch(acceptsClients);
     }
 
-    /** After a power loss, the topology still lists all nodes as up. */
+    static boolean canDelayStart(Catalog catalog, NodeAddress address) throws IOException {
+return canDelayStart(StoreConnection.retryUntilAvailable(catalog::readTopology), address, CodeWarmer::acceptsClients);
+}
+
+/** After a power loss, the topology still lists all nodes as up. */
     private static boolean acceptsClients(NodeAddress peer) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(peer.host(), peer.sqlPort()), CONNECT_TIMEOUT_MILLIS);
@@ -78,16 +82,9 @@ record CodeWarmer(Configuration configuration, Path directory) {
     }
 
     /** A failure, such as a full disk, only leaves the code cold. */
-    void warmCodeIfDue(Catalog catalog, NodeAddress address) throws IOException {
-        if (!DURATION.isPositive()
-                || MemoryPool.HEAP.getHeapBytes() < MIN_HEAP_BYTES
-                || !canDelayStart(
-                        StoreConnection.retryUntilAvailable(catalog::readTopology),
-                        address,
-                        CodeWarmer::acceptsClients)) {
-            return;
-        }
-        HeapPreallocator.startPreallocation();
+void warmCode() {
+if (!DURATION.isPositive() || MemoryPool.HEAP.getHeapBytes() < MIN_HEAP_BYTES) { return; }
+HeapPreallocator.startPreallocation();
         LOG.info("warming up for {} s", DURATION.toSeconds());
         long startNanos = System.nanoTime();
         try {

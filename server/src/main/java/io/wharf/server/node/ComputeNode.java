@@ -99,7 +99,7 @@ public record ComputeNode(
             throws IOException {
         // The registration replaces a running node with this id, so a process that cannot listen must fail before it.
         new ServerSocket(awaitsSqlPort ? 0 : address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
-        SSLContext clientTls = createClientTls();
+        LibraryPreloader.startPreloading(); SSLContext clientTls = createClientTls();
         runtime.addService(new HeapMonitor(MemoryPool.HEAP));
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         connection.preferZone(address.zone());
@@ -107,7 +107,8 @@ public record ComputeNode(
             RegistrationCheck.checkNoEarlierRelease(connection.getStore(), CommitOptions.DEFAULT);
             return ClusterStore.openOrCreate(connection.getStore());
         });
-        // The original of a restored cluster has the same database ids, and may have the same secret and addresses.
+        LOG.info("storage is available {} ms after the start of the process", ManagementFactory.getRuntimeMXBean().getUptime());
+// The original of a restored cluster has the same database ids, and may have the same secret and addresses.
         RpcTransport transport = clusterStore.getKeyPrefix().isEmpty()
                 ? connection.getTransport()
                 : runtime.addService(StoreConnection.createTransport(configuration, clusterStore.getKeyPrefix()));
@@ -126,8 +127,7 @@ public record ComputeNode(
                 adminPasswordFile,
                 awaitsSqlPort,
                 drainTimeout);
-        // Any earlier, it would compete with an urgent start for the host's new memory.
-        HeapPreallocator.startPreallocation();
+        runtime.deferTask(HeapPreallocator::startPreallocation);
     }
 
     /** Joins the cluster in {@code store}, and returns the port on which the node accepts clients. */
@@ -145,9 +145,11 @@ public record ComputeNode(
         Path cacheDirectory = cache.path();
         TableStorage tableStorage = openTableStorage(store, cache);
         GeneralExecutor general = openGeneralExecutor(tableStorage);
-        if (!runtime.isPrivate() && hasOptimizingCompiler()) {
+        boolean isLongLived = !runtime.isPrivate() && hasOptimizingCompiler();
+boolean warmsUp = isLongLived && CodeWarmer.canDelayStart(new Catalog(store), address);
+if (warmsUp) {
             general.startWorkers();
-            new CodeWarmer(configuration, cacheDirectory.resolve("warmup")).warmCodeIfDue(new Catalog(store), address);
+            new CodeWarmer(configuration, cacheDirectory.resolve("warmup")).warmCode();
         }
         runtime.startRecordingMeters();
         KeyJoinExecutor keyJoins = runtime.addService(
@@ -172,7 +174,7 @@ public record ComputeNode(
         CommitEnvironment environment = CommitEnvironment.createDefault(store, tableStorage, transport);
         // A registration can also time out while storage is up, when many nodes start together.
         CommitService commits = runtime.addService(StoreConnection.retryUntilAvailable(() -> {
-            RegistrationCheck.evictUnconfirmedNodes(address.nodeId(), environment);
+            RegistrationCheck.evictUnconfirmedNodes(address, environment);
             return CommitService.startCold(address, environment);
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
@@ -254,7 +256,10 @@ public record ComputeNode(
                         : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         runtime.addService(() -> drainNode(commits, server, drainTimeout));
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
-        return server.getPort();
+        if (isLongLived && !warmsUp) {
+runtime.deferTask(general::startWorkers);
+}
+return server.getPort();
     }
 
     /** The first step of a shutdown, while all services still run. */

@@ -1,5 +1,9 @@
 package io.wharf.server.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.time.Duration;
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
@@ -22,7 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeRuntime {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
 
-    private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
+    private static final Duration DEFERRAL = Duration.ofSeconds(10);
+
+private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final CompositeMeterRegistry meters;
     private final @Nullable MonitoringServer monitoringServer;
@@ -80,7 +86,13 @@ public final class NodeRuntime {
         return service;
     }
 
-    MeterRegistry getMeterRegistry() {
+    /** Runs {@code task} once it no longer competes with the start and the clients' backlog, unless the node stops first. */
+void deferTask(Runnable task) {
+Future<?> future = CompletableFuture.runAsync(FatalErrors.guardTask(task), CompletableFuture.delayedExecutor(DEFERRAL.toMillis(), TimeUnit.MILLISECONDS));
+addService(() -> future.cancel(false));
+}
+
+MeterRegistry getMeterRegistry() {
         return meters;
     }
 

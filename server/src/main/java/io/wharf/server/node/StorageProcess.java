@@ -74,7 +74,8 @@ public record StorageProcess(Configuration configuration, int index, Path direct
                 .register(runtime.getMeterRegistry());
         runtime.setCauseSupplier(() -> node.getStatus().recoveryCause());
         runtime.markStarted(() -> NodeState.convertStorageState(node.getStatus().state()));
-        node.awaitTermination();
+        if (!Witnesses.isWitness(index)) { runtime.deferTask(HeapPreallocator::startPreallocation); }
+node.awaitTermination();
     }
 
     private StorageNodeConfig createNodeConfig() {
