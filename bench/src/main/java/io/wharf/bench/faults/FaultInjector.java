@@ -103,7 +103,7 @@ final class FaultInjector {
                         : nodes.stream()
                                 .filter(node -> node.zone().equals(owner.zone()))
                                 .toList();
-            case ROLLING_RESTART -> compute;
+            case ROLLING_RESTART, ROLLING_UPGRADE -> compute;
         };
     }
 
@@ -126,7 +126,7 @@ final class FaultInjector {
                 }
                 return;
             }
-            case ROLLING_RESTART -> {
+            case ROLLING_RESTART, ROLLING_UPGRADE -> { if (kind == FaultKind.ROLLING_UPGRADE) { cluster.restartWithPreviousRelease(); }
                 cluster.restartNodes();
                 repairTime = Clock.getNanos();
                 return;

@@ -23,5 +23,6 @@ enum FaultKind {
     /** The nodes of the owner's zone fall silent, and then restart. Without zones, those are the owner and one storage node. */
     LOSE_ZONE,
     /** {@code cluster restart}. */
-    ROLLING_RESTART
-}
+    ROLLING_RESTART,
+/** {@code cluster restart} by the previous release, which is a rollback, and then by this one. */
+ROLLING_UPGRADE }

@@ -46,11 +46,16 @@ public final class FaultsCommand extends WorkloadCommand {
     private static final Duration MERGE_INTERVAL = Duration.ofSeconds(4);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 
-    @Option(names = "--faults", description = "With --dir: the number of faults.")
-    private int faultCount = FaultKind.values().length;
+    private static final List<FaultKind> DEFAULT_KINDS = Stream.of(FaultKind.values()).filter(kind -> kind != FaultKind.ROLLING_UPGRADE).toList();
+
+@Option(names = "--faults", description = "With --dir: the number of faults.")
+    private int faultCount = DEFAULT_KINDS.size();
 
     @Option(names = "--kinds", split = ",", paramLabel = "KIND", description = "With --dir: the kinds of fault.")
-    private List<FaultKind> kinds = List.of(FaultKind.values());
+    private List<FaultKind> kinds = DEFAULT_KINDS;
+
+@Option(names = "--previous-release", paramLabel = "PROGRAM", description = "For ROLLING_UPGRADE: bin/wharf of the release that created the cluster.")
+private @Nullable Path previousProgram;
 
     @Option(names = "--seconds", description = "With --cluster-file: how long the load runs.")
     private int seconds = 60;
@@ -83,7 +88,7 @@ public final class FaultsCommand extends WorkloadCommand {
     private @Nullable Path historyFile;
 
     @Override
-    protected void validateOptions() {
+    protected void validateOptions() { requireOption(previousProgram != null || !kinds.contains(FaultKind.ROLLING_UPGRADE), "ROLLING_UPGRADE needs --previous-release");
         requireOption(
                 faultCount >= 0 && ingestRowsPerSecond >= 0 && otherDatabaseCount >= 0,
                 "--faults, --ingest-rate and --other-databases must not be negative");
@@ -190,7 +195,7 @@ public final class FaultsCommand extends WorkloadCommand {
             return;
         }
         try {
-            new FaultInjector(run, new LocalNodes(getSpec().root().commandLine(), directory), DATABASE)
+            new FaultInjector(run, new LocalNodes(getSpec().root().commandLine(), directory, previousProgram), DATABASE)
                     .injectFaults(kinds, faultCount, faults);
         } catch (IOException exception) {
             run.findings().reportFailure("fault injection", exception.toString());

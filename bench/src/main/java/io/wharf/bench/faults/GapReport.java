@@ -1,5 +1,8 @@
 package io.wharf.bench.faults;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Report;
 import java.time.Duration;
@@ -17,20 +20,23 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
 
     private static final Duration SLOW_REQUEST_DURATION = Duration.ofMillis(200);
 
-    private record Gaps(double writeGapMillis, double readGapMillis) {}
+    private static final double MAX_MISS_RATE = 0.01;
+
+private record Gaps(double writeGapMillis, double readGapMillis) {}
 
     /**
      * One fault's row. It leaves out the requests to a group whose node has failed.
      *
      * @param mainWriteGapMillis that of the first database, whose frequent writes measure it more exactly
      * @param gapAfterRepairMillis how long after the repair every database had acknowledged a write
+     * @param recoveryMillis the end of the last second before the repair in which over 1% of the requests failed or took over 200 ms
      * @param slowRequests the {@link Call}s that took over 200 ms
      */
     private record FaultRow(
             double writeGapMillis,
             double mainWriteGapMillis,
             double readGapMillis,
-            double gapAfterRepairMillis,
+            double gapAfterRepairMillis, long recoveryMillis,
             double maxWriteMillis,
             double maxReadMillis,
             long slowRequests,
@@ -73,7 +79,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
         List<Call> calls = databases.stream()
                 .flatMap(database -> database.getHistory().calls.stream())
                 .filter(call -> call.interval().overlapsInterval(fault.interval()))
-                .filter(call -> fault.kind() == FaultKind.ROLLING_RESTART || !fault.hitsGroup(call.group()))
+                .filter(call -> fault.kind() == FaultKind.ROLLING_RESTART || fault.kind() == FaultKind.ROLLING_UPGRADE || !fault.hitsGroup(call.group()))
                 .toList();
         Stream<Interval> gapsAfterRepair = databases.stream()
                 .flatMap(database -> database.getWriteGaps().stream())
@@ -83,7 +89,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
                 gaps.writeGapMillis,
                 findLongestMillis(databases.getFirst().getWriteGaps().stream(), fault.interval()),
                 gaps.readGapMillis,
-                findLongestMillis(gapsAfterRepair, fault.interval()),
+                findLongestMillis(gapsAfterRepair, fault.interval()), measureRecovery(calls, fault.interval().startTime(), fault.repairTime()).toMillis(),
                 findLongestMillis(calls.stream().filter(Call::isWrite).map(Call::interval), fault.interval()),
                 findLongestMillis(calls.stream().filter(call -> !call.isWrite()).map(Call::interval), fault.interval()),
                 calls.stream()
@@ -93,7 +99,15 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
                 fault.takeoverCount());
     }
 
-    private Gaps measureGaps(Interval interval) {
+    /** Each of {@code calls} that began before {@code endTime} counts for the second after {@code startTime} in which it began. */
+static Duration measureRecovery(List<Call> calls, long startTime, long endTime) {
+Map<Long, Double> missRatesBySecond = calls.stream().filter(call -> call.interval().startTime() < endTime).collect(Collectors.groupingBy(
+call -> TimeUnit.NANOSECONDS.toSeconds(Math.max(0, call.interval().startTime() - startTime)),
+Collectors.averagingInt(call -> call.failed() || call.interval().getNanos() > SLOW_REQUEST_DURATION.toNanos() ? 1 : 0)));
+return Duration.ofSeconds(missRatesBySecond.entrySet().stream().filter(entry -> entry.getValue() > MAX_MISS_RATE).mapToLong(entry -> entry.getKey() + 1).max().orElse(0));
+}
+
+private Gaps measureGaps(Interval interval) {
         return new Gaps(
                 findLongestMillis(databases.stream().flatMap(database -> database.getWriteGaps().stream()), interval),
                 findLongestMillis(databases.getFirst().getReadGaps().stream(), interval));

@@ -1,5 +1,6 @@
 package io.wharf.bench.faults;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** Controls the processes of a local cluster, through signals and the {@code cluster} commands of {@code wharfCommand}. */
-record LocalNodes(CommandLine wharfCommand, Path directory) {
+record LocalNodes(CommandLine wharfCommand, Path directory, @Nullable Path previousProgram) {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -85,7 +86,11 @@ record LocalNodes(CommandLine wharfCommand, Path directory) {
         runClusterCommand("restart");
     }
 
-    void sendSignal(String signalName, List<Node> nodes) throws IOException {
+    void restartWithPreviousRelease() throws IOException {
+runProgram("env", "-u", "WHARF_CLASSPATH", Objects.requireNonNull(previousProgram).toAbsolutePath().toString(), "cluster", "restart", "--dir=" + directory);
+}
+
+void sendSignal(String signalName, List<Node> nodes) throws IOException {
         runProgram(Stream.concat(
                         Stream.of("sh", "-c", "kill -s \"$0\" \"$@\"", signalName),
                         nodes.stream().map(node -> Long.toString(node.processId)))
