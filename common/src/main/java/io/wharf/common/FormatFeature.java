@@ -23,6 +23,8 @@ public enum FormatFeature {
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     VOTE_BATCHES(2, "a batch of storage votes"),
     DRAINING_STATE(3, "the node state draining"),
+    QUERY_REPLAY(4, "replaying a group's queries on a starting node"),
+
     COMPUTE_PLACEMENT(3, "the zone of a compute node, and placing databases by load"),
 
     DATA_BUCKET(2, "storing table data in a bucket beside storage nodes");

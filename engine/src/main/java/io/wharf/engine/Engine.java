@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import io.wharf.engine.session.RecurringQueries;
 import com.google.common.base.Ascii;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
@@ -97,7 +98,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 sessions,
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
-                new QueryHistory(commitService.getEnvironment().store(), options.nodeId(), options.groupName()),
+                new QueryHistory(commitService.getEnvironment().store(), options.nodeId(), options.groupName()), new RecurringQueries(),
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(),
                 timer,
@@ -198,7 +199,9 @@ public final class Engine implements SqlService, AutoCloseable {
     }
 
     /** The caller starts and closes it. */
-    public QueryHistory getQueryHistory() {
+    public RecurringQueries getRecurringQueries() { return services.recurringQueries(); }
+
+public QueryHistory getQueryHistory() {
         return services.queryHistory();
     }
 

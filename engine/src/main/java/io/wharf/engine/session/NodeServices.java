@@ -38,7 +38,7 @@ public record NodeServices(
         SessionRegistry sessions,
         SessionCanceller canceller,
         StatementHistory history,
-        QueryHistory queryHistory,
+        QueryHistory queryHistory, RecurringQueries recurringQueries,
         Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
         AtomicReference<@Nullable SubscriptionHandler> subscriptions,
         ScheduledExecutorService timer,

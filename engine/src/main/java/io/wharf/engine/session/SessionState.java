@@ -188,7 +188,7 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     /** A definition or a slow statement has an entry of its own. */
-    void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) {
+    void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) { if (client.isReplay()) { return; }
         services.queryHistory()
                 .addEntry(
                         new HistoryEntry.Key(

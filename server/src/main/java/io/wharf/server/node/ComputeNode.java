@@ -227,7 +227,7 @@ if (warmsUp) {
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();
-        commits.markWarm();
+        QueryWarmer queryWarmer = new QueryWarmer(commits, engine); queryWarmer.serveSamples(); queryWarmer.replayGroupQueries(); commits.markWarm();
         if (awaitsSqlPort) {
             runtime.markStarted(() -> NodeState.WAITING);
         }
