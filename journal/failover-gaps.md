@@ -51,6 +51,9 @@ Nothing built a new node's plans and summaries. A node now samples one in 16 que
 | Store the queries with the cache usage | Not built. Their literals and parameters are user data, which erasure would have to cover |
 | Fetch them from a running node, and run them in a session of their user | Chosen. Privileges and row security apply as usual. A start after a crash gets none |
 
+In one `ROLLING_RESTART` of two compute nodes at 25,000 rows/s on the busy machine, each new process replayed all 13 to 16 samples in 2.3 to 4.4 s, and no request failed. Reads still took up to 1.5 s
+after two of the four switches, and up to 0.36 s before any. There was no run without the replay on that machine, so its gain is not shown.
+
 ## Data on S3
 
 The [first measurement](../docs/s3.md#latency-with-a-data-bucket) misses the target of 1.2 times the built-in store's ingest p99: 2.1 times before the MERGE, and 3.5 from its start. The cause was not profiled.

@@ -155,7 +155,8 @@ public final class CommitService implements AutoCloseable {
             server.close();
             throw e;
         }
-        service.writeFirstHeartbeat(); return service;
+        service.writeFirstHeartbeat();
+        return service;
     }
 
     /** Returns whether this node has not crashed and another of its group is up, so that no client waits for its start. */
@@ -163,9 +164,7 @@ public final class CommitService implements AutoCloseable {
         return !getNode().recovered() && getTopology().hasGroupPeer(getNode());
     }
 
-    
-
-/** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
+    /** Loads the databases that another node of the group follows, so that its clients can move here. It waits a bounded time, and not at all after a crash. */
     public void preloadGroupDatabases() {
         List<NodeRecord> watchers = getTopology().getWatchers(getNode());
         if (isPlannedStart() && !watchers.isEmpty()) {
@@ -478,17 +477,20 @@ public final class CommitService implements AutoCloseable {
     }
 
     /** Starting nodes wait for it before they register. */
-private void writeFirstHeartbeat() {
-try {
-tasks.writeHeartbeat();
-} catch (StoreUnavailableException | WharfException e) {
-LOG.warn("the first lease renewal failed: {}", e.getMessage());
-}
-}
+    private void writeFirstHeartbeat() {
+        try {
+            tasks.writeHeartbeat();
+        } catch (StoreUnavailableException | WharfException e) {
+            LOG.warn("the first lease renewal failed: {}", e.getMessage());
+        }
+    }
 
-private void awaitOwnedDatabases() { try {
-// Clients wait for a node that has crashed, so it takes its leases back in the background.
-if (!getNode().recovered()) { leaseTransfers.reclaimLeases(); }
+    private void awaitOwnedDatabases() {
+        try {
+            // Clients wait for a node that has crashed, so it takes its leases back in the background.
+            if (!getNode().recovered()) {
+                leaseTransfers.reclaimLeases();
+            }
             long deadlineNanos = System.nanoTime() + LeaseTransfers.TAKEOVER_TIMEOUT.toNanos();
             for (DatabaseRecord database : getTopology().getLiveDatabases()) {
                 if (database.lease().isHeldBy(getNode())) {

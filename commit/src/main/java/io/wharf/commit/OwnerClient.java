@@ -1,6 +1,5 @@
 package io.wharf.commit;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /** Sends requests to the owner of one database: by a direct call if it is this node, and otherwise by RPC. */
 final class OwnerClient {
@@ -97,22 +97,27 @@ final class OwnerClient {
     }
 
     /**
- * Stops waiting once the lease has moved, which a holder without storage cannot learn. An announcement changes nothing and is sent again.
- * The log decides a commit; one at a silent holder waits for {@code timeout}, after which it is refused instead of repeated.
- */
-private OwnerResponse awaitResponse(Lease lease, OwnerRequest request, Duration timeout) {
-CompletableFuture<OwnerResponse> call = callOwner(lease, request, timeout);
-if (request.hasCommit()) {
-return awaitOwner(lease, call, NO_RESPONSE, () -> respondsPromptly(lease));
-}
-return request.hasAnnounce() ? awaitOwner(lease, call, NOT_DELIVERED) : call.join();
-}
+     * Stops waiting once the lease has moved, which a holder without storage cannot learn. An announcement changes nothing and is sent again.
+     * The log decides a commit; one at a silent holder waits for {@code timeout}, after which it is refused instead of repeated.
+     */
+    private OwnerResponse awaitResponse(Lease lease, OwnerRequest request, Duration timeout) {
+        CompletableFuture<OwnerResponse> call = callOwner(lease, request, timeout);
+        if (request.hasCommit()) {
+            return awaitOwner(lease, call, NO_RESPONSE, () -> respondsPromptly(lease));
+        }
+        return request.hasAnnounce() ? awaitOwner(lease, call, NOT_DELIVERED) : call.join();
+    }
 
-private boolean respondsPromptly(Lease lease) {
-return node.membership().getTopology().findHolder(lease).map(node.peers()::checkResponse).filter(response -> completesInCheckInterval(response) && response.join()).isPresent();
-}
+    private boolean respondsPromptly(Lease lease) {
+        return node.membership()
+                .getTopology()
+                .findHolder(lease)
+                .map(node.peers()::checkResponse)
+                .filter(response -> completesInCheckInterval(response) && response.join())
+                .isPresent();
+    }
 
-long getMaxTailBytes() {
+    long getMaxTailBytes() {
         long reportedBytes = ownerMaxTailBytes;
         return reportedBytes == 0 ? node.getOptions().maxTailBytes() : reportedBytes;
     }
@@ -185,10 +190,10 @@ long getMaxTailBytes() {
 
     /** Returns the result of {@code call} to the holder of {@code lease}, or {@code fallback} if the lease moves while the call is slow. */
     private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback) {
-return awaitOwner(lease, call, fallback, () -> true);
-}
+        return awaitOwner(lease, call, fallback, () -> true);
+    }
 
-private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback, BooleanSupplier allowsFallback) {
+    private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback, BooleanSupplier allowsFallback) {
         if (lease.isHeldBy(node.membership().getNode())) {
             return call.join();
         }
@@ -196,7 +201,10 @@ private <T> T awaitOwner(Lease lease, CompletableFuture<T> call, T fallback, Boo
             node.membership().getTopology().findHolder(lease).ifPresent(node.peerSaturation()::requestRefresh);
             var _ = completesInCheckInterval(
                     CompletableFuture.anyOf(call, node.membership().requestRefresh(LEASE_CHECK_INTERVAL)));
-            if (!call.isDone() && !findLease().equals(Optional.of(lease)) && allowsFallback.getAsBoolean() && !call.isDone()) {
+            if (!call.isDone()
+                    && !findLease().equals(Optional.of(lease))
+                    && allowsFallback.getAsBoolean()
+                    && !call.isDone()) {
                 return fallback;
             }
         }

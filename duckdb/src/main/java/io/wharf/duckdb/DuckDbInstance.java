@@ -38,9 +38,12 @@ public final class DuckDbInstance implements AutoCloseable {
     }
 
     /** Unpacks and links the native library, unless it is loaded. */
-public static void loadLibrary() { Reflection.initialize(FileCalls.class); }
+    public static void loadLibrary() {
+        Reflection.initialize(FileCalls.class);
+    }
 
-public static DuckDbInstance open(DuckDbSettings settings) { loadLibrary();
+    public static DuckDbInstance open(DuckDbSettings settings) {
+        loadLibrary();
         DuckDbInstance instance = new DuckDbInstance(settings);
         try (DuckDbConnection connection = instance.connect()) {
             OptimizerRules.restrictRules(connection);

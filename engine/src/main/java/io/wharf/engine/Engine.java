@@ -1,6 +1,5 @@
 package io.wharf.engine;
 
-import io.wharf.engine.session.RecurringQueries;
 import com.google.common.base.Ascii;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
@@ -28,6 +27,7 @@ import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.session.AdministrativeSessions;
 import io.wharf.engine.session.NodeServices;
+import io.wharf.engine.session.RecurringQueries;
 import io.wharf.engine.session.RedactingExecutor;
 import io.wharf.engine.session.Session;
 import io.wharf.engine.session.SessionCanceller;
@@ -98,7 +98,8 @@ public final class Engine implements SqlService, AutoCloseable {
                 sessions,
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
-                new QueryHistory(commitService.getEnvironment().store(), options.nodeId(), options.groupName()), new RecurringQueries(),
+                new QueryHistory(commitService.getEnvironment().store(), options.nodeId(), options.groupName()),
+                new RecurringQueries(),
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(),
                 timer,
@@ -199,9 +200,11 @@ public final class Engine implements SqlService, AutoCloseable {
     }
 
     /** The caller starts and closes it. */
-    public RecurringQueries getRecurringQueries() { return services.recurringQueries(); }
+    public RecurringQueries getRecurringQueries() {
+        return services.recurringQueries();
+    }
 
-public QueryHistory getQueryHistory() {
+    public QueryHistory getQueryHistory() {
         return services.queryHistory();
     }
 

@@ -32,7 +32,9 @@ class QueryReplayTest extends EngineTestBase {
 
         assertThat(listSamples(1)).isEqualTo(samples);
         remote.execute("TABLE wharf_query_history");
-        assertThat(local.queryValue("SELECT sum(calls) FROM wharf_query_history WHERE datname = current_database() AND query LIKE 'SELECT sum(balance)%'"))
+        assertThat(
+                        local.queryValue(
+                                "SELECT sum(calls) FROM wharf_query_history WHERE datname = current_database() AND query LIKE 'SELECT sum(balance)%'"))
                 .isEqualTo(Integer.toString(RUN_COUNT));
 
         local.execute("DROP TABLE accounts");

@@ -126,7 +126,10 @@ final class FaultInjector {
                 }
                 return;
             }
-            case ROLLING_RESTART, ROLLING_UPGRADE -> { if (kind == FaultKind.ROLLING_UPGRADE) { cluster.restartWithPreviousRelease(); }
+            case ROLLING_RESTART, ROLLING_UPGRADE -> {
+                if (kind == FaultKind.ROLLING_UPGRADE) {
+                    cluster.restartWithPreviousRelease();
+                }
                 cluster.restartNodes();
                 repairTime = Clock.getNanos();
                 return;

@@ -24,5 +24,6 @@ enum FaultKind {
     LOSE_ZONE,
     /** {@code cluster restart}. */
     ROLLING_RESTART,
-/** {@code cluster restart} by the previous release, which is a rollback, and then by this one. */
-ROLLING_UPGRADE }
+    /** {@code cluster restart} by the previous release, which is a rollback, and then by this one. */
+    ROLLING_UPGRADE
+}

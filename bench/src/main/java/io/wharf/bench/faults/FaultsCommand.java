@@ -46,16 +46,21 @@ public final class FaultsCommand extends WorkloadCommand {
     private static final Duration MERGE_INTERVAL = Duration.ofSeconds(4);
     private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 
-    private static final List<FaultKind> DEFAULT_KINDS = Stream.of(FaultKind.values()).filter(kind -> kind != FaultKind.ROLLING_UPGRADE).toList();
+    private static final List<FaultKind> DEFAULT_KINDS = Stream.of(FaultKind.values())
+            .filter(kind -> kind != FaultKind.ROLLING_UPGRADE)
+            .toList();
 
-@Option(names = "--faults", description = "With --dir: the number of faults.")
+    @Option(names = "--faults", description = "With --dir: the number of faults.")
     private int faultCount = DEFAULT_KINDS.size();
 
     @Option(names = "--kinds", split = ",", paramLabel = "KIND", description = "With --dir: the kinds of fault.")
     private List<FaultKind> kinds = DEFAULT_KINDS;
 
-@Option(names = "--previous-release", paramLabel = "PROGRAM", description = "For ROLLING_UPGRADE: bin/wharf of the release that created the cluster.")
-private @Nullable Path previousProgram;
+    @Option(
+            names = "--previous-release",
+            paramLabel = "PROGRAM",
+            description = "For ROLLING_UPGRADE: bin/wharf of the release that created the cluster.")
+    private @Nullable Path previousProgram;
 
     @Option(names = "--seconds", description = "With --cluster-file: how long the load runs.")
     private int seconds = 60;
@@ -88,7 +93,10 @@ private @Nullable Path previousProgram;
     private @Nullable Path historyFile;
 
     @Override
-    protected void validateOptions() { requireOption(previousProgram != null || !kinds.contains(FaultKind.ROLLING_UPGRADE), "ROLLING_UPGRADE needs --previous-release");
+    protected void validateOptions() {
+        requireOption(
+                previousProgram != null || !kinds.contains(FaultKind.ROLLING_UPGRADE),
+                "ROLLING_UPGRADE needs --previous-release");
         requireOption(
                 faultCount >= 0 && ingestRowsPerSecond >= 0 && otherDatabaseCount >= 0,
                 "--faults, --ingest-rate and --other-databases must not be negative");

@@ -1,8 +1,5 @@
 package io.wharf.bench.faults;
 
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Report;
 import java.time.Duration;
@@ -11,6 +8,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Adds the gaps in service to a report. A write gap is that of the worst database. A read gap is that of the first,
@@ -22,7 +22,7 @@ record GapReport(List<AvailabilityChecker> databases, Report report) {
 
     private static final double MAX_MISS_RATE = 0.01;
 
-private record Gaps(double writeGapMillis, double readGapMillis) {}
+    private record Gaps(double writeGapMillis, double readGapMillis) {}
 
     /**
      * One fault's row. It leaves out the requests to a group whose node has failed.
@@ -36,7 +36,8 @@ private record Gaps(double writeGapMillis, double readGapMillis) {}
             double writeGapMillis,
             double mainWriteGapMillis,
             double readGapMillis,
-            double gapAfterRepairMillis, long recoveryMillis,
+            double gapAfterRepairMillis,
+            long recoveryMillis,
             double maxWriteMillis,
             double maxReadMillis,
             long slowRequests,
@@ -79,7 +80,9 @@ private record Gaps(double writeGapMillis, double readGapMillis) {}
         List<Call> calls = databases.stream()
                 .flatMap(database -> database.getHistory().calls.stream())
                 .filter(call -> call.interval().overlapsInterval(fault.interval()))
-                .filter(call -> fault.kind() == FaultKind.ROLLING_RESTART || fault.kind() == FaultKind.ROLLING_UPGRADE || !fault.hitsGroup(call.group()))
+                .filter(call -> fault.kind() == FaultKind.ROLLING_RESTART
+                        || fault.kind() == FaultKind.ROLLING_UPGRADE
+                        || !fault.hitsGroup(call.group()))
                 .toList();
         Stream<Interval> gapsAfterRepair = databases.stream()
                 .flatMap(database -> database.getWriteGaps().stream())
@@ -89,7 +92,9 @@ private record Gaps(double writeGapMillis, double readGapMillis) {}
                 gaps.writeGapMillis,
                 findLongestMillis(databases.getFirst().getWriteGaps().stream(), fault.interval()),
                 gaps.readGapMillis,
-                findLongestMillis(gapsAfterRepair, fault.interval()), measureRecovery(calls, fault.interval().startTime(), fault.repairTime()).toMillis(),
+                findLongestMillis(gapsAfterRepair, fault.interval()),
+                measureRecovery(calls, fault.interval().startTime(), fault.repairTime())
+                        .toMillis(),
                 findLongestMillis(calls.stream().filter(Call::isWrite).map(Call::interval), fault.interval()),
                 findLongestMillis(calls.stream().filter(call -> !call.isWrite()).map(Call::interval), fault.interval()),
                 calls.stream()
@@ -100,14 +105,24 @@ private record Gaps(double writeGapMillis, double readGapMillis) {}
     }
 
     /** Each of {@code calls} that began before {@code endTime} counts for the second after {@code startTime} in which it began. */
-static Duration measureRecovery(List<Call> calls, long startTime, long endTime) {
-Map<Long, Double> missRatesBySecond = calls.stream().filter(call -> call.interval().startTime() < endTime).collect(Collectors.groupingBy(
-call -> TimeUnit.NANOSECONDS.toSeconds(Math.max(0, call.interval().startTime() - startTime)),
-Collectors.averagingInt(call -> call.failed() || call.interval().getNanos() > SLOW_REQUEST_DURATION.toNanos() ? 1 : 0)));
-return Duration.ofSeconds(missRatesBySecond.entrySet().stream().filter(entry -> entry.getValue() > MAX_MISS_RATE).mapToLong(entry -> entry.getKey() + 1).max().orElse(0));
-}
+    static Duration measureRecovery(List<Call> calls, long startTime, long endTime) {
+        Map<Long, Double> missRatesBySecond = calls.stream()
+                .filter(call -> call.interval().startTime() < endTime)
+                .collect(Collectors.groupingBy(
+                        call -> TimeUnit.NANOSECONDS.toSeconds(
+                                Math.max(0, call.interval().startTime() - startTime)),
+                        Collectors.averagingInt(
+                                call -> call.failed() || call.interval().getNanos() > SLOW_REQUEST_DURATION.toNanos()
+                                        ? 1
+                                        : 0)));
+        return Duration.ofSeconds(missRatesBySecond.entrySet().stream()
+                .filter(entry -> entry.getValue() > MAX_MISS_RATE)
+                .mapToLong(entry -> entry.getKey() + 1)
+                .max()
+                .orElse(0));
+    }
 
-private Gaps measureGaps(Interval interval) {
+    private Gaps measureGaps(Interval interval) {
         return new Gaps(
                 findLongestMillis(databases.stream().flatMap(database -> database.getWriteGaps().stream()), interval),
                 findLongestMillis(databases.getFirst().getReadGaps().stream(), interval));

@@ -1,6 +1,5 @@
 package io.wharf.bench.faults;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -17,10 +16,12 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Controls the processes of a local cluster, through signals and the {@code cluster} commands of {@code wharfCommand}. */
-record LocalNodes(CommandLine wharfCommand, Path directory, @Nullable Path previousProgram) {
+record LocalNodes(
+        CommandLine wharfCommand, Path directory, @Nullable Path previousProgram) {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -87,10 +88,17 @@ record LocalNodes(CommandLine wharfCommand, Path directory, @Nullable Path previ
     }
 
     void restartWithPreviousRelease() throws IOException {
-runProgram("env", "-u", "WHARF_CLASSPATH", Objects.requireNonNull(previousProgram).toAbsolutePath().toString(), "cluster", "restart", "--dir=" + directory);
-}
+        runProgram(
+                "env",
+                "-u",
+                "WHARF_CLASSPATH",
+                Objects.requireNonNull(previousProgram).toAbsolutePath().toString(),
+                "cluster",
+                "restart",
+                "--dir=" + directory);
+    }
 
-void sendSignal(String signalName, List<Node> nodes) throws IOException {
+    void sendSignal(String signalName, List<Node> nodes) throws IOException {
         runProgram(Stream.concat(
                         Stream.of("sh", "-c", "kill -s \"$0\" \"$@\"", signalName),
                         nodes.stream().map(node -> Long.toString(node.processId)))

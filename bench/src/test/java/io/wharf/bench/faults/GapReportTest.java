@@ -11,13 +11,25 @@ import org.junit.jupiter.api.Test;
 class GapReportTest {
     @Test
     void recoveryEndsWithTheLastSecondOfMissesBeforeTheRepair() {
-        List<Call> calls = List.of(createCall(100, 900, false), createCall(2500, 10, true), createCall(3500, 10, false), createCall(6000, 900, false));
+        List<Call> calls = List.of(
+                createCall(100, 900, false),
+                createCall(2500, 10, true),
+                createCall(3500, 10, false),
+                createCall(6000, 900, false));
 
-        assertThat(GapReport.measureRecovery(calls, 0, TimeUnit.SECONDS.toNanos(5))).isEqualTo(Duration.ofSeconds(3));
-        assertThat(GapReport.measureRecovery(calls, 0, TimeUnit.SECONDS.toNanos(2))).isEqualTo(Duration.ofSeconds(1));
+        assertThat(GapReport.measureRecovery(calls, 0, TimeUnit.SECONDS.toNanos(5)))
+                .isEqualTo(Duration.ofSeconds(3));
+        assertThat(GapReport.measureRecovery(calls, 0, TimeUnit.SECONDS.toNanos(2)))
+                .isEqualTo(Duration.ofSeconds(1));
     }
 
     private static Call createCall(long startMillis, long durationMillis, boolean failed) {
-        return new Call(Group.INGEST, true, new Interval(TimeUnit.MILLISECONDS.toNanos(startMillis), TimeUnit.MILLISECONDS.toNanos(startMillis + durationMillis)), failed);
+        return new Call(
+                Group.INGEST,
+                true,
+                new Interval(
+                        TimeUnit.MILLISECONDS.toNanos(startMillis),
+                        TimeUnit.MILLISECONDS.toNanos(startMillis + durationMillis)),
+                failed);
     }
 }

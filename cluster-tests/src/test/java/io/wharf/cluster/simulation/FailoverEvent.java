@@ -9,8 +9,8 @@ enum FailoverEvent {
     FULL_PARTITION(1500, true),
     STORAGE_PARTITION(1500, true),
     /** The owner reaches storage, but no other compute node. */
-COMPUTE_PARTITION(1500, true),
-ZONE_LOSS(1500, true),
+    COMPUTE_PARTITION(1500, true),
+    ZONE_LOSS(1500, true),
     /** Each node but the writer's restarts in turn. No write may fail. */
     ROLLING_RESTART(200, true),
     SHORT_PAUSES(1000, false),

@@ -1,12 +1,12 @@
 package io.wharf.cluster.simulation;
 
-import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.WharfException;
-import io.wharf.common.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.catalog.NodeRecord;
 import io.wharf.cluster.inprocess.CounterTable;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -21,7 +21,11 @@ public final class FailoverSimulation {
     private final Scheduler scheduler;
     private long committedAtNanos;
     private long maxGapNanos;
-    private int failureCount; private long acknowledgedCount; private long unknownCount; private long finalValue; private boolean writerStopped;
+    private int failureCount;
+    private long acknowledgedCount;
+    private long unknownCount;
+    private long finalValue;
+    private boolean writerStopped;
 
     private FailoverSimulation(CommitSimulation simulation) {
         this.simulation = simulation;
@@ -59,11 +63,12 @@ public final class FailoverSimulation {
                 .as("the lease has moved")
                 .isEqualTo(event.movesLease);
         if (event == FailoverEvent.ROLLING_RESTART) {
-            assertThat(failureCount).as("failed writes").isZero(); }
-writerStopped = true;
-simulation.nodes.forEach(node -> node.store.extraLatency = Duration.ZERO);
-simulation.waitUntil("the writer reads its counter", () -> finalValue > 0);
-assertThat(finalValue).as("the counter").isBetween(acknowledgedCount, acknowledgedCount + unknownCount);
+            assertThat(failureCount).as("failed writes").isZero();
+        }
+        writerStopped = true;
+        simulation.nodes.forEach(node -> node.store.extraLatency = Duration.ZERO);
+        simulation.waitUntil("the writer reads its counter", () -> finalValue > 0);
+        assertThat(finalValue).as("the counter").isBetween(acknowledgedCount, acknowledgedCount + unknownCount);
     }
 
     /** An update may announce a delete file, which no standby may delay. */
@@ -72,34 +77,36 @@ assertThat(finalValue).as("the counter").isBetween(acknowledgedCount, acknowledg
                 workload.service.openDatabase(CommitSimulation.MAIN_DATABASE),
                 workload.service.getEnvironment().tableStorage());
         while (!writerStopped) {
-            if (workload.tryOperation(
-                    () -> incrementCounter(counters))) {
+            if (workload.tryOperation(() -> incrementCounter(counters))) {
                 recordCommit();
             } else {
-                failureCount++; } scheduler.sleepNanos(WRITE_INTERVAL.toNanos()); }
-try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
-finalValue = counters.readCounters(snapshot).get(1L);
-}
+                failureCount++;
+            }
+            scheduler.sleepNanos(WRITE_INTERVAL.toNanos());
+        }
+        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
+            finalValue = counters.readCounters(snapshot).get(1L);
+        }
     }
 
     private void incrementCounter(CounterTable counters) {
-try {
-counters.incrementCounter(1);
-} catch (WharfException e) {
-unknownCount += e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? 1 : 0;
-throw e;
-}
-acknowledgedCount++;
-}
+        try {
+            counters.incrementCounter(1);
+        } catch (WharfException e) {
+            unknownCount += e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN ? 1 : 0;
+            throw e;
+        }
+        acknowledgedCount++;
+    }
 
-private void recordCommit() {
+    private void recordCommit() {
         maxGapNanos = Math.max(maxGapNanos, scheduler.getNowNanos() - committedAtNanos);
         committedAtNanos = scheduler.getNowNanos();
     }
 
     private void injectEvent(FailoverEvent event, SimulatedNode owner, SimulatedNode writer) {
         long endNanos = scheduler.getNowNanos() + EVENT_DURATION.toNanos();
-        
+
         switch (event) {
             case KILL -> owner.killProcess();
             case PAUSE -> owner.process.pausedUntilNanos = endNanos;
@@ -109,7 +116,7 @@ private void recordCommit() {
             }
             case STORAGE_PARTITION -> owner.store.unavailableUntilNanos = endNanos;
             case COMPUTE_PARTITION -> cutLinks(owner);
-case ZONE_LOSS ->
+            case ZONE_LOSS ->
                 simulation.nodes.stream()
                         .filter(node -> node.address.sharesZoneWith(owner.address))
                         .forEach(node -> node.process.pausedUntilNanos = endNanos);

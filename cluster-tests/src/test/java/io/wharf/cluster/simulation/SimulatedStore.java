@@ -32,8 +32,6 @@ final class SimulatedStore implements ObjectStore {
     /** Log entries with transactions are refused until this time, although one replica may still accept them. */
     long fullUntilNanos;
 
-    
-
     /** Added to every request. */
     Duration extraLatency = Duration.ZERO;
 
@@ -187,7 +185,7 @@ final class SimulatedStore implements ObjectStore {
 
     /** The request is lost, or takes effect before or long after its caller has given up. */
     private void abandonRequest(String description, Supplier<?> operation) {
-        if ( scheduler.random.nextBoolean()) {
+        if (scheduler.random.nextBoolean()) {
             applyRequest(description, operation, scheduler.random.nextBoolean() ? MAX_LATENCY : MAX_LATE_DELAY);
         }
     }

@@ -32,7 +32,8 @@ public final class ReachabilityVote {
                             ? CompletableFuture.completedFuture(ByteString.EMPTY)
                             : peers.callPeer(voter, PeerMethod.PROBE_NODE, request, timeout);
             var _ = vote.whenComplete((response, _) -> {
-                if (FailureDetector.UNREACHABLE.equals(response) && 2 * confirmationCount.incrementAndGet() > voters.size()) {
+                if (FailureDetector.UNREACHABLE.equals(response)
+                        && 2 * confirmationCount.incrementAndGet() > voters.size()) {
                     result.complete(true);
                 }
                 if (pendingCount.decrementAndGet() == 0) {

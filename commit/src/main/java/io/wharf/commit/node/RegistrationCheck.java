@@ -1,11 +1,11 @@
 package io.wharf.commit.node;
 
-import io.wharf.catalog.NodeAddress;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.common.SqlState;
@@ -61,9 +61,9 @@ public final class RegistrationCheck {
     }
 
     /**
- * Blocks for at most the failure timeout. The record of {@code address} is left to its registration. The first node to register takes all
- * leases, so one whose group no database prefers waits for that timeout even if all others refuse connections.
- */
+     * Blocks for at most the failure timeout. The record of {@code address} is left to its registration. The first node to register takes all
+     * leases, so one whose group no database prefers waits for that timeout even if all others refuse connections.
+     */
     public static void evictUnconfirmedNodes(NodeAddress address, CommitEnvironment environment) {
         Catalog catalog = new Catalog(environment.store());
         Topology topology = catalog.readTopology();
@@ -74,8 +74,9 @@ public final class RegistrationCheck {
             return;
         }
         CommitOptions options = environment.options();
-        boolean isPreferred = topology.getLiveDatabases().stream().anyMatch(database -> database.preferredGroup().equals(address.groupName()));
-Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
+        boolean isPreferred = topology.getLiveDatabases().stream()
+                .anyMatch(database -> database.preferredGroup().equals(address.groupName()));
+        Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
         Map<NodeRecord, Optional<Heartbeat>> firstHeartbeats = new HashMap<>();
         long deadlineNanos =
                 environment.ticker().read() + options.failureTimeout().toNanos();
@@ -89,7 +90,8 @@ Set<NodeRecord> crashedNodes = ConcurrentHashMap.newKeySet();
                             }
                         });
             }
-            while ((!isPreferred || crashedNodes.size() < nodes.size()) && environment.ticker().read() - deadlineNanos < 0) {
+            while ((!isPreferred || crashedNodes.size() < nodes.size())
+                    && environment.ticker().read() - deadlineNanos < 0) {
                 for (NodeRecord node : nodes) {
                     Optional<Heartbeat> heartbeat = catalog.findHeartbeat(node.getNodeId());
                     if (!firstHeartbeats.computeIfAbsent(node, _ -> heartbeat).equals(heartbeat)) {

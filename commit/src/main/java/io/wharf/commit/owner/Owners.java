@@ -46,8 +46,8 @@ public final class Owners {
 
     private boolean stopped;
 
-/** When the last request arrived for which this node reads files before it puts an entry. */
-private volatile long fileRequestAtNanos;
+    /** When the last request arrived for which this node reads files before it puts an entry. */
+    private volatile long fileRequestAtNanos;
 
     public Owners(
             Membership membership,
@@ -59,7 +59,8 @@ private volatile long fileRequestAtNanos;
         this.replicas = replicas;
         this.prefetcher = prefetcher;
         this.environment = environment;
-        this.executor = executor; this.fileRequestAtNanos = environment.ticker().read();
+        this.executor = executor;
+        this.fileRequestAtNanos = environment.ticker().read();
         this.stateLimit = new OwnedStateLimit(replicas.getMemoryAccount());
         this.nodeTailLimit = new NodeTailLimit(environment.options().maxTailBytes(), membership.getWriteProbe());
     }
@@ -115,7 +116,8 @@ private volatile long fileRequestAtNanos;
             return CompletableFuture.completedFuture(Responses.NOT_OWNER);
         }
         commitRequestBytes.add(request.getSerializedSize());
-        if (request.hasAnnounce()) { fileRequestAtNanos = environment.ticker().read();
+        if (request.hasAnnounce()) {
+            fileRequestAtNanos = environment.ticker().read();
             ByteString changes = request.getAnnounce().getChanges();
             Duration timeout = Duration.ofMillis(request.getAnnounce().getTimeoutMillis());
             return CompletableFuture.allOf(
@@ -134,7 +136,8 @@ private volatile long fileRequestAtNanos;
         } else if (pending.uploads().isEmpty()) {
             loop.submitRequest(pending);
         } else {
-            fileRequestAtNanos = environment.ticker().read(); executor.execute(() -> submitWithDeleteFiles(loop, pending));
+            fileRequestAtNanos = environment.ticker().read();
+            executor.execute(() -> submitWithDeleteFiles(loop, pending));
         }
         return pending.response();
     }
@@ -210,10 +213,13 @@ private volatile long fileRequestAtNanos;
 
     /** Returns whether a put, a request with files or a heartbeat is slow, and no other write of this node has completed meanwhile. A stalled owner waits for its eviction instead. */
     public boolean areWritesBlocked() {
-        long ageNanos = membership.getWriteProbe().getLastWriteAgeNanos(); long delayNanos = ageNanos - CommitLoop.SLOW_PUT_NANOS;
+        long ageNanos = membership.getWriteProbe().getLastWriteAgeNanos();
+        long delayNanos = ageNanos - CommitLoop.SLOW_PUT_NANOS;
         return delayNanos > 0
                 && !hasStalledOwner()
-                && (delayNanos > environment.options().heartbeatInterval().toNanos() || environment.ticker().read() - fileRequestAtNanos < ageNanos || hasSlowOwner());
+                && (delayNanos > environment.options().heartbeatInterval().toNanos()
+                        || environment.ticker().read() - fileRequestAtNanos < ageNanos
+                        || hasSlowOwner());
     }
 
     /** Returns the {@link CommitLoad} of each owned database that has one, by database id. */

@@ -1,8 +1,5 @@
 package io.wharf.commit.owner;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
-import io.wharf.commit.node.ReachabilityVote;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
@@ -14,6 +11,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.Membership;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
+import io.wharf.commit.node.ReachabilityVote;
 import io.wharf.commit.proto.PingResponse;
 import io.wharf.commit.replica.Replica;
 import io.wharf.commit.replica.Replicas;
@@ -21,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,15 +50,15 @@ public final class StandbyTakeover {
         final AtomicBoolean responded = new AtomicBoolean();
 
         /** The last heartbeat that storage has acknowledged to the owner, according to its responses. */
-final AtomicLong heartbeatSequence = new AtomicLong();
+        final AtomicLong heartbeatSequence = new AtomicLong();
 
-/** The value of {@link #silentNanos} at the last response that reported blocked writes. */
-volatile long blockedAtSilentNanos;
+        /** The value of {@link #silentNanos} at the last response that reported blocked writes. */
+        volatile long blockedAtSilentNanos;
 
-/** Whether a majority cannot reach the owner. The vote starts with each {@link #baseline}. */
-CompletableFuture<Boolean> unreachable = CompletableFuture.completedFuture(false);
+        /** Whether a majority cannot reach the owner. The vote starts with each {@link #baseline}. */
+        CompletableFuture<Boolean> unreachable = CompletableFuture.completedFuture(false);
 
-/** False until the first response, and from when a silent owner has proved active until the next. */
+        /** False until the first response, and from when a silent owner has proved active until the next. */
         boolean armed;
 
         /** Without the time in which this node was paused. */
@@ -137,9 +137,11 @@ CompletableFuture<Boolean> unreachable = CompletableFuture.completedFuture(false
         watch.armed |= responded;
         if (responded || isStorageSlow || !watch.armed) {
             watch.silentNanos = 0;
-            watch.blockedAtSilentNanos = 0; watch.baseline = null;
+            watch.blockedAtSilentNanos = 0;
+            watch.baseline = null;
         } else {
-            long previousNanos = watch.silentNanos; watch.silentNanos = previousNanos + elapsedNanos;
+            long previousNanos = watch.silentNanos;
+            watch.silentNanos = previousNanos + elapsedNanos;
         }
     }
 
@@ -152,12 +154,13 @@ CompletableFuture<Boolean> unreachable = CompletableFuture.completedFuture(false
                         environment.options().failureTimeout())
                 .thenAccept(payload -> {
                     PingResponse response = Messages.parseMessage(PingResponse.parser(), payload);
-long sequence = response.getHeartbeatSequence();
-if (watch.heartbeatSequence.getAndAccumulate(sequence, Math::max) < sequence || !response.getWritesBlocked()) {
-watch.responded.set(true);
-} else {
-watch.blockedAtSilentNanos = watch.silentNanos;
-}
+                    long sequence = response.getHeartbeatSequence();
+                    if (watch.heartbeatSequence.getAndAccumulate(sequence, Math::max) < sequence
+                            || !response.getWritesBlocked()) {
+                        watch.responded.set(true);
+                    } else {
+                        watch.blockedAtSilentNanos = watch.silentNanos;
+                    }
                 });
     }
 
@@ -165,8 +168,13 @@ watch.blockedAtSilentNanos = watch.silentNanos;
         Progress baseline = watch.baseline;
         if (baseline == null) {
             if (watch.silentNanos >= timeoutNanos / BASELINE_DIVISOR) {
-                watch.unreachable = ReachabilityVote.confirmUnreachable(owner, membership.getNode(), membership.getTopology(), peers, environment.options().failureTimeout());
-watch.baseline = readProgress(
+                watch.unreachable = ReachabilityVote.confirmUnreachable(
+                        owner,
+                        membership.getNode(),
+                        membership.getTopology(),
+                        peers,
+                        environment.options().failureTimeout());
+                watch.baseline = readProgress(
                         owner,
                         databases.stream()
                                 .flatMap(database -> findLoadedReplica(database).stream())
@@ -178,23 +186,27 @@ watch.baseline = readProgress(
             return false;
         }
         if (!hasTimedOut(watch, rank, baseline)) {
-return false;
-}
-Progress progress = readProgress(owner, baseline.replicas());
-boolean isVotePending = !watch.unreachable.isDone();
-boolean suspected = progress.equals(baseline)
- || watch.silentNanos - watch.blockedAtSilentNanos <= timeoutNanos / BASELINE_DIVISOR || watch.unreachable.getNow(false);
-watch.armed = suspected || isVotePending;
-return suspected && hasTimedOut(watch, rank, progress) && !watch.responded.get();
-}
+            return false;
+        }
+        Progress progress = readProgress(owner, baseline.replicas());
+        boolean isVotePending = !watch.unreachable.isDone();
+        boolean suspected = progress.equals(baseline)
+                || watch.silentNanos - watch.blockedAtSilentNanos <= timeoutNanos / BASELINE_DIVISOR
+                || watch.unreachable.getNow(false);
+        watch.armed = suspected || isVotePending;
+        return suspected && hasTimedOut(watch, rank, progress) && !watch.responded.get();
+    }
 
-private boolean hasTimedOut(Watch watch, int rank, Progress progress) {
-long delayNanos = membership.getResponseDelay().getDelayNanos()
-+ progress.heartbeat().map(Heartbeat::responseDelayNanos).orElse(0L);
-return watch.silentNanos >= timeoutNanos + rank * environment.options().heartbeatInterval().toNanos() + RESPONSE_DELAY_FACTOR * delayNanos;
-}
+    private boolean hasTimedOut(Watch watch, int rank, Progress progress) {
+        long delayNanos = membership.getResponseDelay().getDelayNanos()
+                + progress.heartbeat().map(Heartbeat::responseDelayNanos).orElse(0L);
+        return watch.silentNanos
+                >= timeoutNanos
+                        + rank * environment.options().heartbeatInterval().toNanos()
+                        + RESPONSE_DELAY_FACTOR * delayNanos;
+    }
 
-private Progress readProgress(NodeRecord owner, List<Replica> activeReplicas) {
+    private Progress readProgress(NodeRecord owner, List<Replica> activeReplicas) {
         activeReplicas.forEach(Replica::confirmHead);
         return new Progress(
                 catalog.findCurrentHeartbeat(owner),

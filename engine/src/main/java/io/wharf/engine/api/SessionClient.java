@@ -22,9 +22,6 @@ public interface SessionClient {
     /** Throws 53000 if the node is too busy for the statement with the text {@code sql}, which reads or writes. */
     default void admitStatement(String sql) {}
 
-/** Returns whether the node itself repeats another node's queries in this session. The query history omits those. */
-default boolean isReplay() { return false; }
-
     /** Reports the value of a setting that the protocol tracks, such as {@code TimeZone}. */
     void reportSetting(String name, String value);
 

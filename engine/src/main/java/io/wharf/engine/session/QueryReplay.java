@@ -1,12 +1,12 @@
 package io.wharf.engine.session;
 
-import io.wharf.engine.statement.StatementHandle;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlService;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.statement.StatementHandle;
 import io.wharf.sql.command.CopyOptions;
 import io.wharf.sql.command.ResultColumn;
 import java.time.Duration;
@@ -30,23 +30,35 @@ public final class QueryReplay implements SessionClient {
         settings.put("application_name", "warm-up");
         settings.put("default_transaction_read_only", "on");
         settings.put("statement_timeout", Long.toString(STATEMENT_TIMEOUT.toMillis()));
-        session = service.openSession(sample.userName(), sample.databaseName(), service.allocateProcessId(), settings, this);
+        session = service.openSession(
+                sample.userName(), sample.databaseName(), service.allocateProcessId(), settings, this);
     }
 
     /** Throws the query's error, such as that of a privilege which was revoked since {@code sample} was taken. */
     public static void replayQuery(SqlService service, RecurringQueries.Sample sample) {
         try (SqlSession session = new QueryReplay(service, sample).session) {
-            SqlSession.PreparedStatement statement = session.prepareStatement(session.parseStatements(sample.sql()).getFirst(), listTypes(sample));
+            SqlSession.PreparedStatement statement = session.prepareStatement(
+                    session.parseStatements(sample.sql()).getFirst(), listTypes(sample));
             List<@Nullable Object> parameters = new ArrayList<>();
             for (String text : sample.parameters()) {
-                parameters.add(text == null ? null : TextFormat.parseValue(text, statement.getParameterTypes().get(parameters.size()), session.getTimeZone()));
+                parameters.add(
+                        text == null
+                                ? null
+                                : TextFormat.parseValue(
+                                        text,
+                                        statement.getParameterTypes().get(parameters.size()),
+                                        session.getTimeZone()));
             }
             for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
                 // A text gets its shared plan only once it has recurred.
-                statement = session.prepareStatement(session.parseStatements(sample.sql()).getFirst(), listTypes(sample));
+                statement = session.prepareStatement(
+                        session.parseStatements(sample.sql()).getFirst(), listTypes(sample));
                 // A view may have been replaced since the sample was taken.
-if (!(statement instanceof StatementHandle handle && RecurringQueries.isReplayable(handle))) { return; }
-try (RowStream rows = session.executeStatement(statement, parameters, true).getRows()) {
+                if (!(statement instanceof StatementHandle handle && RecurringQueries.isReplayable(handle))) {
+                    return;
+                }
+                try (RowStream rows =
+                        session.executeStatement(statement, parameters, true).getRows()) {
                     var _ = rows.readBatch();
                 }
                 session.finishImplicitTransaction();
@@ -55,11 +67,10 @@ try (RowStream rows = session.executeStatement(statement, parameters, true).getR
     }
 
     private static List<SqlType> listTypes(RecurringQueries.Sample sample) {
-        return sample.parameterOids().stream().map(oid -> SqlType.findByOid(oid).orElse(SqlType.UNKNOWN)).toList();
+        return sample.parameterOids().stream()
+                .map(oid -> SqlType.findByOid(oid).orElse(SqlType.UNKNOWN))
+                .toList();
     }
-
-    @Override
-    public boolean isReplay() { return true; }
 
     @Override
     public void reportSetting(String name, String value) {}
@@ -81,8 +92,12 @@ try (RowStream rows = session.executeStatement(statement, parameters, true).getR
     public void deallocateStatement(@Nullable String name) {}
 
     @Override
-    public boolean hasSecretKey(int key) { return false; }
+    public boolean hasSecretKey(int key) {
+        return false;
+    }
 
     @Override
-    public void closeConnection() { session.cancelStatement(); }
+    public void closeConnection() {
+        session.cancelStatement();
+    }
 }

@@ -31,30 +31,53 @@ public final class RecurringQueries {
     private static final List<String> SETTING_NAMES = List.of("search_path", "timezone", "role");
 
     /** One execution. {@code parameters} are in the text format. */
-    public record Sample(String databaseName, String userName, Map<String, String> settings, String sql, List<Integer> parameterOids, List<@Nullable String> parameters) {}
+    public record Sample(
+            String databaseName,
+            String userName,
+            Map<String, String> settings,
+            String sql,
+            List<Integer> parameterOids,
+            List<@Nullable String> parameters) {}
 
     private record Entry(Optional<Sample> sample, long sampledRunCount) {}
 
-    private final Cache<CommandQueries, Entry> entries = Caffeine.newBuilder().weakKeys().maximumSize(MAX_QUERY_COUNT).expireAfterWrite(Duration.ofMinutes(5)).executor(Runnable::run).build();
+    private final Cache<CommandQueries, Entry> entries = Caffeine.newBuilder()
+            .weakKeys()
+            .maximumSize(MAX_QUERY_COUNT)
+            .expireAfterWrite(Duration.ofMinutes(5))
+            .executor(Runnable::run)
+            .build();
 
     /** Returns the samples, the most frequent query first. */
     public List<Sample> listSamples() {
-        return entries.asMap().values().stream().sorted(Comparator.comparingLong(Entry::sampledRunCount).reversed()).flatMap(entry -> entry.sample().stream()).toList();
+        return entries.asMap().values().stream()
+                .sorted(Comparator.comparingLong(Entry::sampledRunCount).reversed())
+                .flatMap(entry -> entry.sample().stream())
+                .toList();
     }
 
     /** Samples a successful {@code run}. Every replayed run is kept, since the node may soon be replaced itself. */
     void recordRun(SessionState session, StatementRun run) {
-        if (run.getStatement().isQuery() && (session.client.isReplay() || ThreadLocalRandom.current().nextInt(RUNS_PER_SAMPLE) == 0)) {
-            entries.asMap().compute(run.getStatement().getLastPlan().getQueries(), (_, entry) -> entry == null ? new Entry(createSample(session, run), 1) : new Entry(entry.sample(), entry.sampledRunCount() + 1));
+        if (run.getStatement().isQuery()
+                && (session.isReplay() || ThreadLocalRandom.current().nextInt(RUNS_PER_SAMPLE) == 0)) {
+            entries.asMap()
+                    .compute(
+                            run.getStatement().getLastPlan().getQueries(),
+                            (_, entry) -> entry == null
+                                    ? new Entry(createSample(session, run), 1)
+                                    : new Entry(entry.sample(), entry.sampledRunCount() + 1));
         }
     }
 
     static boolean isReplayable(StatementHandle statement) {
-BoundStatement bound = statement.getLastPlan().getBoundStatement();
-return bound.command() instanceof Command.Query query && bound.cacheable() && !bound.readTableIds().isEmpty() && !Plans.isVolatile(query.plan());
-}
+        BoundStatement bound = statement.getLastPlan().getBoundStatement();
+        return bound.command() instanceof Command.Query query
+                && bound.cacheable()
+                && !bound.readTableIds().isEmpty()
+                && !Plans.isVolatile(query.plan());
+    }
 
-private static Optional<Sample> createSample(SessionState session, StatementRun run) {
+    private static Optional<Sample> createSample(SessionState session, StatementRun run) {
         StatementHandle statement = run.getStatement();
         if (!isReplayable(statement)) {
             return Optional.empty();
@@ -68,8 +91,16 @@ private static Optional<Sample> createSample(SessionState session, StatementRun 
             textLength += text == null ? 0 : text.length();
             parameters.add(text);
         }
-        return textLength > MAX_TEXT_LENGTH ? Optional.empty() : Optional.of(new Sample(session.getDatabaseName(), session.userName,
-            SETTING_NAMES.stream().collect(Collectors.toMap(name -> name, settings::getValue)), statement.getText(),
-            statement.getParameterTypes().stream().map(SqlType::getClientOid).toList(), parameters));
+        return textLength > MAX_TEXT_LENGTH
+                ? Optional.empty()
+                : Optional.of(new Sample(
+                        session.getDatabaseName(),
+                        session.userName,
+                        SETTING_NAMES.stream().collect(Collectors.toMap(name -> name, settings::getValue)),
+                        statement.getText(),
+                        statement.getParameterTypes().stream()
+                                .map(SqlType::getClientOid)
+                                .toList(),
+                        parameters));
     }
 }

@@ -115,6 +115,11 @@ final class SessionState implements TransactionManager.Listener {
         this.activeStatement = new ActiveStatement(services.timer());
     }
 
+    /** Returns whether the node itself repeats another node's queries in this session. The query history omits those. */
+    boolean isReplay() {
+        return client instanceof QueryReplay;
+    }
+
     /** The client's values override the defaults of the role and the database. A default role that the user may not set is skipped. */
     private SettingValues createInitialValues(Map<String, String> serverValues, Map<String, String> startupSettings) {
         Map<String, String> defaults = new HashMap<>(policies.getPolicy()
@@ -188,7 +193,10 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     /** A definition or a slow statement has an entry of its own. */
-    void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) { if (client.isReplay()) { return; }
+    void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) {
+        if (isReplay()) {
+            return;
+        }
         services.queryHistory()
                 .addEntry(
                         new HistoryEntry.Key(

@@ -104,7 +104,14 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     /** Adds the run to the node's history. A portal or cursor that is read in parts is recorded after the first. */
     void recordHistory(boolean failed) {
-        if (!recorded) { recorded = true; if (!failed && errorState == null) { session.services.recurringQueries().recordRun(session, this); } if (session.client.isReplay()) { return; }
+        if (!recorded) {
+            recorded = true;
+            if (!failed && errorState == null) {
+                session.services.recurringQueries().recordRun(session, this);
+            }
+            if (session.isReplay()) {
+                return;
+            }
             Command command = statement.getLastPlan().getCommand();
             session.recordStatement(
                     statement.getNormalizedText(),

@@ -1,6 +1,5 @@
 package io.wharf.server.cli;
 
-
 import io.wharf.server.node.StorageProcess;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -50,7 +49,7 @@ final class StorageCommand implements Callable<Integer> {
         if (format) {
             process.formatDirectory();
         } else {
-            
+
             process.runNode(options.createRuntime(), zoneName, trustDisk, acceptDataLoss);
         }
         return 0;

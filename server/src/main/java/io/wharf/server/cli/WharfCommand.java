@@ -1,6 +1,5 @@
 package io.wharf.server.cli;
 
-import java.util.List;
 import com.google.common.io.Closer;
 import io.wharf.bench.BenchCommand;
 import io.wharf.bench.faults.StoreProvider;
@@ -19,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.Security;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,7 +27,6 @@ import picocli.CommandLine.Command;
 @Command(
         name = "wharf",
         description = "A data warehouse in which isolated compute groups share one copy of the data.",
-        
         mixinStandardHelpOptions = true,
         version = "Wharf 0.1.0",
         scope = CommandLine.ScopeType.INHERIT)
@@ -44,11 +43,11 @@ public final class WharfCommand implements StoreProvider {
             ComputeCommand.class,
             VerifyCommand.class,
             BackupCommand.class,
-            RestoreCommand.class
-        );
-private static final List<Class<?>> NODE_SUBCOMMANDS = List.of(StorageCommand.class, WitnessCommand.class, ComputeCommand.class);
+            RestoreCommand.class);
+    private static final List<Class<?>> NODE_SUBCOMMANDS =
+            List.of(StorageCommand.class, WitnessCommand.class, ComputeCommand.class);
 
-private WharfCommand() {}
+    private WharfCommand() {}
 
     public static void main(String[] arguments) {
         // With the default, virtual threads poll the sockets, and some connections starve while all carriers are busy.
@@ -58,8 +57,12 @@ private WharfCommand() {}
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         HeapTarget.findZgcOldGeneration().ifPresent(HeapTarget::startUpdates);
         // Reflection on all subcommands would delay a node's start.
-List<Class<?>> nodeSubcommands = NODE_SUBCOMMANDS.stream().filter(type -> arguments.length > 0 && type.getAnnotation(Command.class).name().equals(arguments[0])).toList();
-System.exit(createCommandLine(nodeSubcommands.isEmpty() ? SUBCOMMANDS : nodeSubcommands).execute(arguments));
+        List<Class<?>> nodeSubcommands = NODE_SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(nodeSubcommands.isEmpty() ? SUBCOMMANDS : nodeSubcommands)
+                .execute(arguments));
     }
 
     @Override
@@ -73,13 +76,10 @@ System.exit(createCommandLine(nodeSubcommands.isEmpty() ? SUBCOMMANDS : nodeSubc
         return Optional.of(connection.getStore());
     }
 
-    
-
-private static CommandLine createCommandLine(List<Class<?>> subcommands) {
-CommandLine root = new CommandLine(new WharfCommand());
-subcommands.forEach(root::addSubcommand);
-return root
-                .setCaseInsensitiveEnumValuesAllowed(true)
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine root = new CommandLine(new WharfCommand());
+        subcommands.forEach(root::addSubcommand);
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, commandLine, _) -> {
                     commandLine.getErr().println("wharf: " + describeFailure(exception));
                     return CommandLine.ExitCode.SOFTWARE;

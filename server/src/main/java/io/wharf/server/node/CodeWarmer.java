@@ -68,10 +68,11 @@ record CodeWarmer(Configuration configuration, Path directory) {
     }
 
     static boolean canDelayStart(Catalog catalog, NodeAddress address) throws IOException {
-return canDelayStart(StoreConnection.retryUntilAvailable(catalog::readTopology), address, CodeWarmer::acceptsClients);
-}
+        return canDelayStart(
+                StoreConnection.retryUntilAvailable(catalog::readTopology), address, CodeWarmer::acceptsClients);
+    }
 
-/** After a power loss, the topology still lists all nodes as up. */
+    /** After a power loss, the topology still lists all nodes as up. */
     private static boolean acceptsClients(NodeAddress peer) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(peer.host(), peer.sqlPort()), CONNECT_TIMEOUT_MILLIS);
@@ -82,9 +83,11 @@ return canDelayStart(StoreConnection.retryUntilAvailable(catalog::readTopology),
     }
 
     /** A failure, such as a full disk, only leaves the code cold. */
-void warmCode() {
-if (!DURATION.isPositive() || MemoryPool.HEAP.getHeapBytes() < MIN_HEAP_BYTES) { return; }
-HeapPreallocator.startPreallocation();
+    void warmCode() {
+        if (!DURATION.isPositive() || MemoryPool.HEAP.getHeapBytes() < MIN_HEAP_BYTES) {
+            return;
+        }
+        HeapPreallocator.startPreallocation();
         LOG.info("warming up for {} s", DURATION.toSeconds());
         long startNanos = System.nanoTime();
         try {

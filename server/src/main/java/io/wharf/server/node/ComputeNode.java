@@ -99,7 +99,8 @@ public record ComputeNode(
             throws IOException {
         // The registration replaces a running node with this id, so a process that cannot listen must fail before it.
         new ServerSocket(awaitsSqlPort ? 0 : address.sqlPort(), 1, InetAddress.getByName(listenHost)).close();
-        LibraryPreloader.startPreloading(); SSLContext clientTls = createClientTls();
+        LibraryPreloader.startPreloading();
+        SSLContext clientTls = createClientTls();
         runtime.addService(new HeapMonitor(MemoryPool.HEAP));
         StoreConnection connection = runtime.addService(new StoreConnection(configuration, address.groupName()));
         connection.preferZone(address.zone());
@@ -107,8 +108,10 @@ public record ComputeNode(
             RegistrationCheck.checkNoEarlierRelease(connection.getStore(), CommitOptions.DEFAULT);
             return ClusterStore.openOrCreate(connection.getStore());
         });
-        LOG.info("storage is available {} ms after the start of the process", ManagementFactory.getRuntimeMXBean().getUptime());
-// The original of a restored cluster has the same database ids, and may have the same secret and addresses.
+        LOG.info(
+                "storage is available {} ms after the start of the process",
+                ManagementFactory.getRuntimeMXBean().getUptime());
+        // The original of a restored cluster has the same database ids, and may have the same secret and addresses.
         RpcTransport transport = clusterStore.getKeyPrefix().isEmpty()
                 ? connection.getTransport()
                 : runtime.addService(StoreConnection.createTransport(configuration, clusterStore.getKeyPrefix()));
@@ -146,8 +149,8 @@ public record ComputeNode(
         TableStorage tableStorage = openTableStorage(store, cache);
         GeneralExecutor general = openGeneralExecutor(tableStorage);
         boolean isLongLived = !runtime.isPrivate() && hasOptimizingCompiler();
-boolean warmsUp = isLongLived && CodeWarmer.canDelayStart(new Catalog(store), address);
-if (warmsUp) {
+        boolean warmsUp = isLongLived && CodeWarmer.canDelayStart(new Catalog(store), address);
+        if (warmsUp) {
             general.startWorkers();
             new CodeWarmer(configuration, cacheDirectory.resolve("warmup")).warmCode();
         }
@@ -227,7 +230,10 @@ if (warmsUp) {
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();
-        QueryWarmer queryWarmer = new QueryWarmer(commits, engine); queryWarmer.serveSamples(); queryWarmer.replayGroupQueries(); commits.markWarm();
+        QueryWarmer queryWarmer = new QueryWarmer(commits, engine);
+        queryWarmer.serveSamples();
+        queryWarmer.replayGroupQueries();
+        commits.markWarm();
         if (awaitsSqlPort) {
             runtime.markStarted(() -> NodeState.WAITING);
         }
@@ -257,9 +263,9 @@ if (warmsUp) {
         runtime.addService(() -> drainNode(commits, server, drainTimeout));
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
         if (isLongLived && !warmsUp) {
-runtime.deferTask(general::startWorkers);
-}
-return server.getPort();
+            runtime.deferTask(general::startWorkers);
+        }
+        return server.getPort();
     }
 
     /** The first step of a shutdown, while all services still run. */

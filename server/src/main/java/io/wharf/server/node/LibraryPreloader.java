@@ -1,11 +1,11 @@
 package io.wharf.server.node;
 
-import io.wharf.sql.function.FunctionCatalog;
-import com.google.common.reflect.Reflection;
 import com.github.luben.zstd.util.Native;
+import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.duckdb.DuckDbInstance;
+import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.parser.Parser;
 import io.wharf.store.InMemoryObjectStore;
 
@@ -22,7 +22,9 @@ final class LibraryPreloader {
             Native.load();
         });
         threads.start(() -> {
-            loadCatalogCodecs(); Reflection.initialize(FunctionCatalog.class); var _ = Parser.parseStatements("INSERT INTO t SELECT a + 1 FROM t WHERE b = 'c'", null);
+            loadCatalogCodecs();
+            Reflection.initialize(FunctionCatalog.class);
+            var _ = Parser.parseStatements("INSERT INTO t SELECT a + 1 FROM t WHERE b = 'c'", null);
         });
     }
 
@@ -30,6 +32,7 @@ final class LibraryPreloader {
     private static void loadCatalogCodecs() {
         Catalog catalog = new Catalog(new InMemoryObjectStore());
         catalog.updateTopology(topology -> topology.registerNode(new NodeAddress(NAME, NAME, "127.0.0.1", 0, 0)));
-        catalog.updateTopology(topology -> topology.createDatabase(NAME, NAME, topology.getUpNodes().getFirst()));
+        catalog.updateTopology(topology ->
+                topology.createDatabase(NAME, NAME, topology.getUpNodes().getFirst()));
     }
 }

@@ -1,9 +1,5 @@
 package io.wharf.server.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.time.Duration;
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
@@ -15,8 +11,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ public final class NodeRuntime {
 
     private static final Duration DEFERRAL = Duration.ofSeconds(10);
 
-private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
+    private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>();
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final CompositeMeterRegistry meters;
     private final @Nullable MonitoringServer monitoringServer;
@@ -87,12 +87,14 @@ private final BlockingDeque<AutoCloseable> services = new LinkedBlockingDeque<>(
     }
 
     /** Runs {@code task} once it no longer competes with the start and the clients' backlog, unless the node stops first. */
-void deferTask(Runnable task) {
-Future<?> future = CompletableFuture.runAsync(FatalErrors.guardTask(task), CompletableFuture.delayedExecutor(DEFERRAL.toMillis(), TimeUnit.MILLISECONDS));
-addService(() -> future.cancel(false));
-}
+    void deferTask(Runnable task) {
+        Future<?> future = CompletableFuture.runAsync(
+                FatalErrors.guardTask(task),
+                CompletableFuture.delayedExecutor(DEFERRAL.toMillis(), TimeUnit.MILLISECONDS));
+        addService(() -> future.cancel(false));
+    }
 
-MeterRegistry getMeterRegistry() {
+    MeterRegistry getMeterRegistry() {
         return meters;
     }
 

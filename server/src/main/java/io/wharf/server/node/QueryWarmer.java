@@ -26,24 +26,43 @@ record QueryWarmer(CommitService commits, Engine engine) {
     private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(20);
 
     void serveSamples() {
-        commits.getServer().registerHandler(PeerMethod.LIST_RECURRING_QUERIES.getId(), (_, _) -> CompletableFuture.supplyAsync(() -> ByteString.copyFromUtf8(JSON.valueToTree(engine.getRecurringQueries().listSamples()).toString())));
+        commits.getServer()
+                .registerHandler(
+                        PeerMethod.LIST_RECURRING_QUERIES.getId(),
+                        (_, _) -> CompletableFuture.supplyAsync(() -> ByteString.copyFromUtf8(
+                                JSON.valueToTree(engine.getRecurringQueries().listSamples())
+                                        .toString())));
     }
 
     /** Does nothing if clients wait for this node. */
     void replayGroupQueries() {
-        if (!commits.isPlannedStart() || !commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.QUERY_REPLAY)) {
+        if (!commits.isPlannedStart()
+                || !commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.QUERY_REPLAY)) {
             return;
         }
         long startNanos = System.nanoTime();
         NodeRecord self = commits.getNode();
-        List<Sample> samples = commits.getTopology().getWatchers(self).stream().filter(peer -> peer.getGroupName().equals(self.getGroupName())).findFirst().map(this::fetchSamples).orElse(List.of());
-        long replayedCount = samples.stream().takeWhile(_ -> System.nanoTime() - startNanos < REPLAY_TIMEOUT.toNanos()).filter(this::tryReplayQuery).count();
-        LOG.info("replayed {} of {} queries in {} ms", replayedCount, samples.size(), Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+        List<Sample> samples = commits.getTopology().getWatchers(self).stream()
+                .filter(peer -> peer.getGroupName().equals(self.getGroupName()))
+                .findFirst()
+                .map(this::fetchSamples)
+                .orElse(List.of());
+        long replayedCount = samples.stream()
+                .takeWhile(_ -> System.nanoTime() - startNanos < REPLAY_TIMEOUT.toNanos())
+                .filter(this::tryReplayQuery)
+                .count();
+        LOG.info(
+                "replayed {} of {} queries in {} ms",
+                replayedCount,
+                samples.size(),
+                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     }
 
     private List<Sample> fetchSamples(NodeRecord peer) {
         try (Peers peers = new Peers(commits.getEnvironment())) {
-            ByteString response = peers.callPeer(peer, PeerMethod.LIST_RECURRING_QUERIES, ByteString.EMPTY, FETCH_TIMEOUT).join();
+            ByteString response = peers.callPeer(
+                            peer, PeerMethod.LIST_RECURRING_QUERIES, ByteString.EMPTY, FETCH_TIMEOUT)
+                    .join();
             return List.of(JSON.readValue(response.toByteArray(), Sample[].class));
         } catch (IOException | CompletionException exception) {
             LOG.info("cannot fetch the queries of node {}: {}", peer.getNodeId(), exception.toString());

@@ -74,8 +74,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
                 .register(runtime.getMeterRegistry());
         runtime.setCauseSupplier(() -> node.getStatus().recoveryCause());
         runtime.markStarted(() -> NodeState.convertStorageState(node.getStatus().state()));
-        if (!Witnesses.isWitness(index)) { runtime.deferTask(HeapPreallocator::startPreallocation); }
-node.awaitTermination();
+        if (!Witnesses.isWitness(index)) {
+            runtime.deferTask(HeapPreallocator::startPreallocation);
+        }
+        node.awaitTermination();
     }
 
     private StorageNodeConfig createNodeConfig() {
