@@ -2,6 +2,7 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
@@ -10,11 +11,15 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -117,6 +122,55 @@ class PartialUpdateTest extends EngineTestBase {
                     .filter(key -> key.endsWith(".parquet"))
                     .collect(Collectors.toSet());
         }
+    }
+
+    /** The commit of a block runs its upserts again, on the target rows that they read before the other changes. */
+    @Test
+    void refreshesTheTargetsOfUpsertsAfterUpdatesAndCompactions() {
+        Random random = new Random(1);
+        Map<Integer, long[]> expectedRows = new TreeMap<>();
+        for (int round = 0; round < 60; round++) {
+            int firstKey = 1 + 2 * round;
+            List<Runnable> modelUpdates = new ArrayList<>();
+            local.execute("BEGIN");
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                modelUpdates.add(runRandomUpsert(local, random, firstKey, expectedRows));
+            }
+            for (int count = random.nextInt(4); count > 0; count--) {
+                if (random.nextInt(12) == 0) {
+                    cluster.compactTables(databaseName);
+                } else {
+                    runRandomUpsert(remote, random, firstKey, expectedRows).run();
+                }
+            }
+            local.execute("COMMIT");
+            modelUpdates.forEach(Runnable::run);
+        }
+
+        assertThat(local.query("SELECT id, c2, c3, c4, c5 FROM parcels WHERE id < 200"))
+                .containsAll(expectedRows.entrySet().stream()
+                        .map(row -> row.getKey() + "|" + Longs.join("|", row.getValue()))
+                        .toList());
+    }
+
+    /** Returns the same change of {@code expectedRows}, which has the columns c2 to c5. */
+    private static Runnable runRandomUpsert(
+            TestSession session, Random random, int firstKey, Map<Integer, long[]> expectedRows) {
+        List<Integer> keys =
+                random.ints(firstKey, firstKey + 8).distinct().limit(4).boxed().toList();
+        int targetIndex = random.nextInt(4);
+        int sourceIndex = random.nextInt(4);
+        session.execute(
+                "INSERT INTO parcels (id, label) VALUES %s ON CONFLICT (id) DO UPDATE SET c%2$d = parcels.c%2$d + parcels.c%3$d"
+                        .formatted(
+                                keys.stream().map("(%d, 'b')"::formatted).collect(Collectors.joining(", ")),
+                                2 + targetIndex,
+                                2 + sourceIndex));
+        return () -> keys.forEach(key -> {
+            long[] row = expectedRows.computeIfAbsent(
+                    key, _ -> LongStream.range(key + 2L, key + 6L).toArray());
+            row[targetIndex] += row[sourceIndex];
+        });
     }
 
     @Test

@@ -122,6 +122,11 @@ public final class SourceRows {
         return staleIndexes.length == 0
                 ? targets
                 : targets.replaceKeys(
-                        staleIndexes, reader.readRows(keys.gather(staleIndexes, staleIndexes.length), context));
+                        staleIndexes,
+                        reader.refreshRows(
+                                keys.gather(staleIndexes, staleIndexes.length),
+                                targets.selectKeys(staleIndexes),
+                                prefetched.state,
+                                context));
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.executor.point;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.ColumnVector;
@@ -21,6 +22,13 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.index.StaleLookups;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.partial.RowDeltas;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableDifference;
+import io.wharf.table.state.TableState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +48,9 @@ final class TargetReader {
     /** The address and, if any column is read, the key and the other columns. */
     private final List<Symbol> outputs;
 
+    /** The columns of {@link #outputs} after the address. */
+    private final List<ColumnDefinition> readColumns;
+
     private final Map<Symbol, Integer> outputIndexes = new HashMap<>();
 
     private final @Nullable PreparedQuery query;
@@ -58,6 +69,13 @@ final class TargetReader {
                 .distinct()
                 .toList();
         outputs.forEach(symbol -> outputIndexes.put(symbol, outputIndexes.size()));
+        readColumns = columns.isEmpty()
+                ? List.of()
+                : outputs.stream()
+                        .skip(1)
+                        .map(symbol ->
+                                target.table().columns().get(target.columns().indexOf(symbol)))
+                        .toList();
         Expression hasKey = new Expression.SubqueryComparison(
                 ComparisonOperator.EQUAL,
                 false,
@@ -139,6 +157,58 @@ final class TargetReader {
         GroupTable foundKeys = new GroupTable(keyTypes);
         foundKeys.addGroups(new RowBatch(rows.columns().subList(1, 1 + keyTypes.size()), rows.rowCount()));
         return new TargetRows(rows, foundKeys.findGroups(keys));
+    }
+
+    /**
+     * Like {@link #readRows}, given the rows {@code stale} of {@code keys} in the committed {@code state}. It reads no file for
+     * a row that has only moved, or whose new version inherits from the old one.
+     */
+    TargetRows refreshRows(RowBatch keys, TargetRows stale, DatabaseState state, ExecutionContext context) {
+        TableState original = state.getTableState(tableId);
+        TableState current = (TableState) context.snapshot().getTable(tableId);
+        if (!TableDifference.getLineage(original).equals(TableDifference.getLineage(current))) {
+            return readRows(keys, context);
+        }
+        long[] staleAddresses = stale.listAddresses();
+        long[] addresses = StaleLookups.findCurrentAddresses(original, current, keys, staleAddresses);
+        RowDeltas deltas = new RowDeltas(original, current);
+        List<VectorBuilder> builders = stale.rows().columns().stream()
+                .map(vector -> new VectorBuilder(vector.getType(), addresses.length))
+                .toList();
+        int[] rowIndexes = new int[addresses.length];
+        IntArrayList unreadIndexes = new IntArrayList();
+        int rowCount = 0;
+        for (int index = 0; index < addresses.length; index++) {
+            boolean exists = addresses[index] != TableSnapshot.ABSENT;
+            PartialRow delta = exists && staleAddresses[index] != TableSnapshot.ABSENT
+                    ? deltas.findDelta(staleAddresses[index], addresses[index])
+                    : null;
+            rowIndexes[index] = delta == null ? GroupTable.ABSENT : rowCount++;
+            if (delta != null) {
+                builders.getFirst().appendLong(addresses[index]);
+                appendValues(delta, stale.rows(), stale.rowIndexes()[index], builders);
+            } else if (exists) {
+                unreadIndexes.add(index);
+            }
+        }
+        TargetRows refreshed = new TargetRows(
+                new RowBatch(builders.stream().map(VectorBuilder::build).toList(), rowCount), rowIndexes);
+        return unreadIndexes.isEmpty()
+                ? refreshed
+                : refreshed.replaceKeys(
+                        unreadIndexes.toIntArray(),
+                        readRows(keys.gather(unreadIndexes.elements(), unreadIndexes.size()), context));
+    }
+
+    private void appendValues(PartialRow delta, RowBatch staleRows, int staleIndex, List<VectorBuilder> builders) {
+        for (int outputIndex = 1; outputIndex < builders.size(); outputIndex++) {
+            ColumnDefinition column = readColumns.get(outputIndex - 1);
+            if (delta.storesColumn(column)) {
+                builders.get(outputIndex).appendValue(delta.getStoredValue(column));
+            } else {
+                builders.get(outputIndex).appendFrom(staleRows.getColumn(outputIndex), staleIndex);
+            }
+        }
     }
 
     private static RowBatch removeNullKeys(RowBatch keys) {

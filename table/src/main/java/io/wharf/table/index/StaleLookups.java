@@ -48,6 +48,31 @@ public final class StaleLookups {
         return staleIndexes.toIntArray();
     }
 
+    /**
+     * Returns the addresses of {@code keys} in {@code current}, given their {@code addresses} in the committed table {@code original}, which has
+     * the same lineage. A row that a flush or compaction has moved needs no key index.
+     */
+    public static long[] findCurrentAddresses(
+            TableState original, TableState current, RowBatch keys, long[] addresses) {
+        long[] currentAddresses = new long[addresses.length];
+        IntArrayList searchedIndexes = new IntArrayList();
+        for (int index = 0; index < addresses.length; index++) {
+            currentAddresses[index] = addresses[index] == TableSnapshot.ABSENT
+                    ? TableSnapshot.ABSENT
+                    : current.getTree().findLiveAddress(original.getRowId(addresses[index]));
+            if (currentAddresses[index] == TableSnapshot.ABSENT) {
+                searchedIndexes.add(index);
+            }
+        }
+        if (!searchedIndexes.isEmpty()) {
+            long[] found = current.findKeys(keys.gather(searchedIndexes.elements(), searchedIndexes.size()));
+            for (int index = 0; index < found.length; index++) {
+                currentAddresses[searchedIndexes.getInt(index)] = found[index];
+            }
+        }
+        return currentAddresses;
+    }
+
     private static boolean hasSameRow(TableState original, TableState current, long address) {
         TableSegment previous = original.getSegmentOfAddress(address);
         TableSegment segment = current.getTree().findSegment(previous.getFirstRowId());

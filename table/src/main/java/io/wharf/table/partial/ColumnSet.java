@@ -61,6 +61,15 @@ public final class ColumnSet {
         return bits.get(columnId);
     }
 
+    boolean containsAll(ColumnSet other) {
+        for (int columnId : other.ids) {
+            if (!bits.get(columnId)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the number of smaller ids, or a negative number if the set lacks {@code columnId}. */
     int findRank(int columnId) {
         return Arrays.binarySearch(ids, columnId);

@@ -34,8 +34,12 @@ public record PartialRow(
     /** Returns for each row of {@code base} one that inherits all of its values. */
     public static List<PartialRow> referenceRows(SegmentData base) {
         return IntStream.range(0, base.getRowCount())
-                .mapToObj(position -> new PartialRow(base, position, ColumnSet.EMPTY, NO_VALUES, NO_ROW_ID))
+                .mapToObj(position -> referenceRow(base, position))
                 .toList();
+    }
+
+    static PartialRow referenceRow(SegmentData base, int position) {
+        return new PartialRow(base, position, ColumnSet.EMPTY, NO_VALUES, NO_ROW_ID);
     }
 
     public static long estimateSizeBytes(List<PartialRow> rows) {
@@ -50,6 +54,11 @@ public record PartialRow(
 
     public boolean storesColumn(ColumnDefinition column) {
         return columns.containsId(column.id());
+    }
+
+    /** Requires {@link #storesColumn}. */
+    public @Nullable Object getStoredValue(ColumnDefinition column) {
+        return values[columns.findRank(column.id())];
     }
 
     /** Returns the base row if that is a partial row in memory. */
@@ -87,10 +96,13 @@ public record PartialRow(
 
     /** Returns true only if both rows have the same values. It reads no base row. */
     public boolean hasSameBaseAndValues(PartialRow other) {
-        return basePosition == other.basePosition
-                && getContentKey(base).equals(getContentKey(other.base))
+        return hasSameBase(other)
                 && Arrays.equals(columns.getIds(), other.columns.getIds())
                 && Arrays.deepEquals(values, other.values);
+    }
+
+    boolean hasSameBase(PartialRow other) {
+        return basePosition == other.basePosition && getContentKey(base).equals(getContentKey(other.base));
     }
 
     private static Object getContentKey(SegmentData segment) {

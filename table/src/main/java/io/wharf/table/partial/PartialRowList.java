@@ -28,6 +28,9 @@ import org.pcollections.PStack;
 
 /** An immutable prefix of an append-only list of partial rows. */
 public final class PartialRowList extends AbstractList<PartialRow> implements RandomAccess {
+    /** A read of a base row costs as much as this many values that the rows store. */
+    private static final int STORED_VALUES_PER_BASE_READ = 16;
+
     private final PartialRow[] rows;
     private final int rowCount;
     private final long sizeBytes;
@@ -181,7 +184,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
                     index,
                     (columns.size() <= ResolvedColumns.MAX_RETAINED_COLUMN_COUNT
                                     && estimateLargeValueBytes(column) < StoredFile.MIN_LARGE_VALUE_BYTES)
-                            ? resolved.recordRead(column, positions.length, rowCount)
+                            ? resolved.recordRead(column, () -> estimateReadCost(column, positions), rowCount)
                             : isResolved(column));
             (resolvedIndexes.get(index) ? resolvedColumns : gatheredColumns).add(column);
         }
@@ -200,5 +203,14 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
                             : gatheredVectors.next());
         }
         return new RowBatch(vectors, positions.length);
+    }
+
+    /** Returns the cost of gathering {@code column} at {@code positions}, in reads of base rows. */
+    private int estimateReadCost(ColumnDefinition column, int[] positions) {
+        int cost = Math.ceilDiv(positions.length, STORED_VALUES_PER_BASE_READ);
+        for (int position : positions) {
+            cost += rows[position].storesColumn(column) ? 0 : 1;
+        }
+        return cost;
     }
 }

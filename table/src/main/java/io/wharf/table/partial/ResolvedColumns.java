@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +69,11 @@ final class ResolvedColumns {
         return prefix == null ? 0 : prefix.values.size();
     }
 
-    /** Records a read of {@code readRowCount} rows. Returns whether such reads have cost half as much as resolving {@code rowCount} rows would. */
-    boolean recordRead(ColumnDefinition column, int readRowCount, int rowCount) {
+    /** Records a read of {@code readRowCount} base rows. Returns whether such reads have cost half as much as resolving {@code rowCount} rows would. */
+    boolean recordRead(ColumnDefinition column, IntSupplier readRowCount, int rowCount) {
         Prefix prefix = getPrefix(column);
         int missingCount = rowCount - prefix.values.size();
-        return missingCount <= 0 || 2 * prefix.gatheredRowCount.addAndGet(readRowCount) >= missingCount;
+        return missingCount <= 0 || 2 * prefix.gatheredRowCount.addAndGet(readRowCount.getAsInt()) >= missingCount;
     }
 
     /** Returns {@code columns} of {@code rows}. The columns that lack the same rows share one read of each base. */

@@ -49,9 +49,7 @@ interface StoredValues {
             for (ColumnDefinition column : columns) {
                 VectorBuilder builder = new VectorBuilder(column.type(), rows.size());
                 for (PartialRow row : rows) {
-                    ColumnSet stored = row.columns();
-                    builder.appendValue(
-                            stored.containsId(column.id()) ? row.values()[stored.findRank(column.id())] : null);
+                    builder.appendValue(row.storesColumn(column) ? row.getStoredValue(column) : null);
                 }
                 vectors.add(builder.build());
             }

@@ -172,6 +172,11 @@ public final class TableState implements TableSnapshot {
         return segment;
     }
 
+    public long getRowId(long rowAddress) {
+        TableSegment segment = getSegmentOfAddress(rowAddress);
+        return segment.getRows().getRowIds().getId((int) (rowAddress - segment.getFirstRowId()));
+    }
+
     public boolean isLive(long rowAddress) {
         TableSegment segment = getSegmentOfAddress(rowAddress);
         return !segment.getMask().isDeleted((int) (rowAddress - segment.getFirstRowId()));

@@ -39,6 +39,9 @@ import java.util.stream.Collectors;
 public final class TableWriter implements AutoCloseable {
     static final long INLINE_BYTE_LIMIT = 2 << 20;
 
+    /** Partial rows are measured by their boxed form, which is several times as large as the form in a commit. */
+    static final long PARTIAL_INLINE_BYTE_LIMIT = 3 * INLINE_BYTE_LIMIT;
+
     /** Bounds the inline rows of all tables, which the owner receives in one request. */
     private static final long TRANSACTION_INLINE_BYTE_LIMIT = 8 << 20;
     /** Rows up to this size may use the limit of the transaction once more, since they would make a very small file. */
@@ -333,13 +336,21 @@ public final class TableWriter implements AutoCloseable {
 
     private boolean fitsByteLimits(long sizeBytes, int limitFactor) {
         return sizeBytes <= ALWAYS_INLINE_BYTES
-                || (sizeBytes <= limitFactor * INLINE_BYTE_LIMIT
+                || (sizeBytes
+                                <= Math.max(
+                                        limitFactor * INLINE_BYTE_LIMIT,
+                                        stagesPartialRows() ? PARTIAL_INLINE_BYTE_LIMIT : 0)
                         && sizeBytes
                                         + workspace.computeInlineBytes()
                                         - workspace.getInlineBytes(
                                                 original.getDefinition().id())
                                 <= (limitFactor + (sizeBytes <= SMALL_FILE_BYTES ? 1 : 0))
                                         * TRANSACTION_INLINE_BYTE_LIMIT);
+    }
+
+    private boolean stagesPartialRows() {
+        TableSegment chunk = original.findLastChunk(RowIdSpace.STAGED);
+        return hasPartialRows || (chunk != null && chunk.asSegment().data().isPartial());
     }
 
     private BitSet appendRowsWithNewKeys(RowBatch rows) {

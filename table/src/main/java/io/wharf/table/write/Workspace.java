@@ -163,9 +163,11 @@ public final class Workspace {
         int rowCapacity = options.inlineRowLimit();
         if (chunk != null) {
             long rowBytes = ((MemoryChunk) chunk.getRows()).getSizeBytes() / chunk.getRowCount() + 1;
+            long byteLimit = chunk.asSegment().data().isPartial()
+                    ? TableWriter.PARTIAL_INLINE_BYTE_LIMIT
+                    : TableWriter.INLINE_BYTE_LIMIT;
             // The margin is for wider rows, and for the deleted rows that the chunk keeps until it is full.
-            rowCapacity = (int) Math.min(rowCapacity, TableWriter.INLINE_BYTE_LIMIT / rowBytes) * 7 / 8
-                    - chunk.getLiveRowCount();
+            rowCapacity = (int) Math.min(rowCapacity, byteLimit / rowBytes) * 7 / 8 - chunk.getLiveRowCount();
         }
         return Math.min(
                 rowCapacity,
