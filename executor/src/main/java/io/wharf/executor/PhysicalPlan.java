@@ -17,4 +17,7 @@ public interface PhysicalPlan {
 
     @Nullable
     QueryProfile tryProfile(ExecutionContext context);
+
+    /** Returns whether a rollup has the columns of an aggregate of the plan. The costs of earlier runs then predict nothing. */
+    default boolean hasRollup(ExecutionContext context) { return false; }
 }

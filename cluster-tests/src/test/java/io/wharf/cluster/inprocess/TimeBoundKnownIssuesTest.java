@@ -33,7 +33,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the refusal after a wait of 10 minutes")
+    
     void refusesAHeavyQueryThatWaitsBehindALongScan(@TempDir Path directory) {
         AtomicLong nowNanos = new AtomicLong();
         AdmissionQueue queue = new AdmissionQueue(

@@ -12,21 +12,23 @@ import java.util.concurrent.TimeUnit;
  * requests that would wait too long. Those of the burst may wait longer, but not without limit. Thread-safe.
  */
 public final class AdmissionQueue {
-    private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60);
+    private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60); private static final Duration MAX_ELAPSED_WAIT = Duration.ofMinutes(2);
     private static final int MAX_WAITING_COUNT = 10_000;
 
-    private final String resource;
+    private record Waiter(CompletableFuture<Boolean> grant, long arrivalNanos) {}
+
+private final String resource; private final Ticker ticker;
     private final DelayLimits limits;
     private final Backlog backlog;
-    private final ArrayDeque<CompletableFuture<Boolean>> newWaiters = new ArrayDeque<>();
-    private final ArrayDeque<CompletableFuture<Boolean>> admittedWaiters = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> newWaiters = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> admittedWaiters = new ArrayDeque<>();
     private int freeCount;
 
     /** @param resource the noun phrase with which a refusal names a permit */
     public AdmissionQueue(String resource, int permitCount, DelayLimits limits, Ticker ticker) {
         this.resource = resource;
         this.freeCount = permitCount;
-        this.limits = limits;
+        this.limits = limits; this.ticker = ticker;
         this.backlog = new Backlog(limits, ticker);
     }
 
@@ -54,12 +56,12 @@ public final class AdmissionQueue {
     public synchronized void releasePermit() {
         backlog.recordLength(newWaiters.size());
         while (!admittedWaiters.isEmpty()) {
-            if (admittedWaiters.remove().complete(true)) {
+            if (admittedWaiters.remove().grant.complete(true)) {
                 return;
             }
         }
         while (!newWaiters.isEmpty()) {
-            if (newWaiters.remove().complete(true)) {
+            if (newWaiters.remove().grant.complete(true)) {
                 backlog.recordDepartures(1);
                 return;
             }
@@ -67,15 +69,14 @@ public final class AdmissionQueue {
         freeCount++;
     }
 
-    /** Refuses the newest requests of a burst, as far as they would wait too long. Call it periodically. */
+    /** Refuses the newest requests of a burst, as far as they would wait too long, and those that have. Call it periodically. */
     public synchronized void refuseExcessRequests() {
         backlog.recordLength(newWaiters.size());
         while (backlog.isOverloaded()
                 && newWaiters.size() > limits.guaranteedWaitingCount()
                 && backlog.estimateDelayNanos(newWaiters.size()) > MAX_EXPECTED_BURST_WAIT.toNanos()) {
-            newWaiters.removeLast().complete(false);
-        }
-    }
+            newWaiters.removeLast().grant.complete(false); }
+    while (!newWaiters.isEmpty() && ticker.read() - newWaiters.getFirst().arrivalNanos > MAX_ELAPSED_WAIT.toNanos()) { newWaiters.remove().grant.complete(false); } }
 
     /** Returns whether the request gets a permit, which the caller then releases. */
     synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted) {
@@ -87,7 +88,7 @@ public final class AdmissionQueue {
             return CompletableFuture.completedFuture(true);
         }
         CompletableFuture<Boolean> grant = new CompletableFuture<>();
-        (isAdmitted ? admittedWaiters : newWaiters).add(grant);
+        (isAdmitted ? admittedWaiters : newWaiters).add(new Waiter(grant, ticker.read()));
         return grant;
     }
 
@@ -102,7 +103,7 @@ public final class AdmissionQueue {
     }
 
     private synchronized void removeFinishedWaiters() {
-        admittedWaiters.removeIf(CompletableFuture::isDone);
-        newWaiters.removeIf(CompletableFuture::isDone);
+        admittedWaiters.removeIf(waiter -> waiter.grant.isDone());
+        newWaiters.removeIf(waiter -> waiter.grant.isDone());
     }
 }

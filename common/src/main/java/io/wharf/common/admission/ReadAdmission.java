@@ -1,5 +1,6 @@
 package io.wharf.common.admission;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import java.time.Duration;
@@ -33,7 +34,7 @@ public final class ReadAdmission {
     }
 
     /** Runs {@code read}, or throws 53000 during an overload. Only the first read of a write statement can be refused. */
-    public <T> T callRead(Supplier<T> read) {
+    public <T extends @Nullable Object> T callRead(Supplier<T> read) {
         startRead();
         try {
             return read.get();

@@ -51,7 +51,7 @@ class AdmissionQueueTest {
     void keepsTheGuaranteedRequestsBehindALongQueryAndContinuesAdmittedOnesFirst() {
         List<CompletableFuture<Boolean>> waiters = requestPermits(9);
         CompletableFuture<Boolean> admitted = queue.requestPermit(true);
-        for (int second = 0; second < 3600; second++) {
+        for (int second = 0; second < 120; second++) {
             nowNanos += Duration.ofSeconds(1).toNanos();
             queue.refuseExcessRequests();
         }
@@ -59,6 +59,8 @@ class AdmissionQueueTest {
         assertThat(admitted).isCompletedWithValue(true);
         assertThat(waiters.subList(0, 8)).noneMatch(CompletableFuture::isDone);
         assertThat(waiters.getLast()).isCompletedWithValue(false);
+
+    nowNanos++; queue.refuseExcessRequests(); assertThat(waiters).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
     }
 
     private List<CompletableFuture<Boolean>> requestPermits(int count) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local;
 
+import io.wharf.executor.local.summary.SummaryPlanner;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
@@ -37,7 +38,7 @@ final class LocalQuery implements PhysicalPlan {
     private final Supplier<Planner> plannerFactory;
     private final Operator root;
     private final IdentityHashMap<Plan, Subquery> subqueries;
-    private final ColumnCache columns;
+    private final ColumnCache columns; private final @Nullable SummaryPlanner summaries;
 
     /** Throws {@link FallbackException} if {@code plan} has no local form. */
     LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns) {
@@ -47,8 +48,9 @@ final class LocalQuery implements PhysicalPlan {
         this.plannerFactory = plannerFactory;
         this.root = planner.compileRoot();
         this.subqueries = planner.getSubqueries();
-        this.columns = columns;
-    }
+        this.columns = columns; this.summaries = planner.getSummaries(); }
+
+    @Override public boolean hasRollup(ExecutionContext context) { return summaries != null && summaries.hasRollup(new Execution(context, subqueries)); }
 
     @Override
     public @Nullable RowStream tryExecute(ExecutionContext context) {

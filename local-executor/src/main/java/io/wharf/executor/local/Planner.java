@@ -98,7 +98,9 @@ final class Planner {
         return subqueries;
     }
 
-    Operator compileRoot() {
+    @Nullable SummaryPlanner getSummaries() { return summaries; }
+
+Operator compileRoot() {
         Operator operator = compilePlan(root, List.of());
         List<Expression> constants = List.copyOf(pushedConstants);
         return constants.isEmpty()

@@ -92,7 +92,7 @@ final class PlannedQuery implements PreparedQuery {
         }
         CounterReplay counters = isVolatile ? new CounterReplay() : null;
         long startNanos = System.nanoTime();
-        if (statistics.tryStartSkip()) {
+        if (statistics.hasRemainingSkips() && !localPlan.hasRollup(context) && statistics.tryStartSkip()) {
             try {
                 return generalQuery.get().execute(context);
             } finally {

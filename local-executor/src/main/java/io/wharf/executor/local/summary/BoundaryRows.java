@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import java.util.Set;
 import com.google.common.math.LongMath;
 import io.wharf.executor.local.runtime.Execution;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ final class BoundaryRows {
      * would cost more than {@code maxCost}. Without {@code execution}, it loads no block.
      */
     boolean collectRows(
-            Rollup rollup,
+            Set<RollupColumn> joinedColumns,
             ValueRange range,
             int sign,
             ChangeLog.Position position,
@@ -63,7 +64,7 @@ final class BoundaryRows {
             }
             ValueRange part = new ValueRange(start, Math.min(range.end(), block.range.end()));
             block.rows.collectSlice(part, sign, output);
-            position.collectChanges(rollup, block.node, part, sign, output);
+            position.collectChanges(joinedColumns, block.node, part, sign, output);
             start = part.end();
         }
         return true;

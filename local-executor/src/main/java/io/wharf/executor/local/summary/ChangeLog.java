@@ -1,5 +1,8 @@
 package io.wharf.executor.local.summary;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -24,9 +27,6 @@ final class ChangeLog {
     /** A larger difference is not held in memory. */
     static final int MAX_DIFFERENCE_ROW_COUNT = 4 * SummaryVersions.MAX_NEAR_ROW_COUNT;
 
-    /** Concurrent queries may repeat a smaller difference instead of waiting for each other. */
-    private static final int MAX_UNSHARED_ROW_COUNT = 2048;
-
     private static final int MAX_VERSION_COUNT = 64;
 
     private record Change(EncodedRows rows, int sign) {}
@@ -35,8 +35,7 @@ final class ChangeLog {
     private record Difference(List<Change> changes, long minValue, Set<RollupColumn> joinedColumns) {
         static final Difference EMPTY = new Difference(List.of(), Long.MIN_VALUE, Set.of());
 
-        void requireJoinedColumns(Rollup rollup) {
-            if (!rollup.needsOnlyJoinedColumns(joinedColumns)) {
+        void requireJoinedColumns(Set<RollupColumn> required) { if (!RollupColumn.containsColumns(joinedColumns, required)) {
                 throw new FallbackException("a difference lacks the changes of a joined table");
             }
         }
@@ -87,18 +86,18 @@ final class ChangeLog {
             return remainder.changes.isEmpty();
         }
 
-        /** Appends {@code sign} times the changes of {@code rollup} in {@code range} from {@code origin}, which may be the later state, to this one. */
+        /** Appends {@code sign} times the changes in {@code range} from {@code origin}, which may be the later state, to this one. They include those of {@code joinedColumns}. */
         @SuppressWarnings(
                 "ReferenceEquality") // Successive differences share one set of columns, which is checked once.
-        void collectChanges(Rollup rollup, Node origin, ValueRange range, int sign, List<EncodedRows.Slice> output) {
-            remainder.requireJoinedColumns(rollup);
+        void collectChanges(Set<RollupColumn> joinedColumns, Node origin, ValueRange range, int sign, List<EncodedRows.Slice> output) {
+            remainder.requireJoinedColumns(joinedColumns);
             Set<RollupColumn> checkedColumns = remainder.joinedColumns;
             boolean isForward = origin.sequence <= node.sequence;
             long endSequence = Math.max(origin.sequence, node.sequence);
             for (Node current = isForward ? origin : node; current.sequence < endSequence; ) {
                 Node next = Objects.requireNonNull(current.next);
                 if (current.difference.joinedColumns != checkedColumns) {
-                    current.difference.requireJoinedColumns(rollup);
+                    current.difference.requireJoinedColumns(joinedColumns);
                     checkedColumns = current.difference.joinedColumns;
                 }
                 current.difference.collectSlices(range, isForward ? sign : -sign, output);
@@ -118,12 +117,12 @@ final class ChangeLog {
 
     private final RollupSource source;
     private final Supplier<RowEncoder> encoders;
-    private final WorkLock differenceLock = new WorkLock();
+    private final UpdateQueue appendQueue;
     private volatile List<Version> versions;
 
     ChangeLog(RollupSource source, Supplier<RowEncoder> encoders, DatabaseSnapshot snapshot) {
         this.source = source;
-        this.encoders = encoders;
+        this.encoders = encoders; this.appendQueue = new UpdateQueue(source.cache().getQueueThreads());
         this.versions = List.of(new Version(snapshot, source.getTable(snapshot), new Node(0, 0, 0), System.nanoTime()));
     }
 
@@ -156,27 +155,28 @@ final class ChangeLog {
                                 join -> Objects.equals(join.findTable(version.snapshot), join.findTable(snapshot))));
     }
 
-    /** Returns the position of the execution's snapshot, which is appended if it is the newest, or null if it is too distant. */
-    @Nullable
-    Position findPosition(Execution execution) {
+    /**
+     * Returns the position of the execution's snapshot, or null if it is too distant. Snapshots after the head are appended in
+     * their order, because each query on a skipped one would need a difference of its own.
+     *
+     * @param detachExecution creates an execution that outlives a cancelled statement
+     */
+    @Nullable Position findPosition(Execution execution, Function<DatabaseSnapshot, Execution> detachExecution) {
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
-        while (true) {
-            Version closest = findClosest(snapshot);
-            RowEncoder encoder = encoders.get();
-            if (hasSameTables(closest, snapshot, encoder.getJoins())) {
-                return closest.getPosition(encoder.getColumnsWithJoins());
-            }
-            if (!canAppend(closest, snapshot) || estimateDistance(closest, snapshot) <= MAX_UNSHARED_ROW_COUNT) {
-                return derivePosition(closest, execution);
-            }
-            if (differenceLock.acquireOrAwaitRelease(execution.getContext().cancellation())) {
-                try {
-                    return derivePosition(findClosest(snapshot), execution);
-                } finally {
-                    differenceLock.releaseLock();
-                }
-            }
+        Version closest = findClosest(snapshot);
+        if (closest.snapshot.equals(snapshot) || !canAppend(closest, snapshot) || hasSameTables(closest, snapshot, encoders.get().getJoins())) {
+            return findPosition(closest, execution);
         }
+        CompletableFuture<Optional<Position>> position = appendQueue.submitUpdate(snapshot.getVersion(), 0,
+            () -> Optional.ofNullable(findPosition(findClosest(snapshot), detachExecution.apply(snapshot))));
+        WorkLock.awaitCompletion(position, execution.getContext().cancellation());
+        return position.join().orElse(null);
+    }
+
+    private @Nullable Position findPosition(Version origin, Execution execution) {
+        RowEncoder encoder = encoders.get();
+        return hasSameTables(origin, execution.getContext().snapshot(), encoder.getJoins())
+            ? origin.getPosition(encoder.getColumnsWithJoins()) : derivePosition(origin, execution);
     }
 
     /** Like {@link #findPosition}, by the difference from {@code origin}. */

@@ -29,13 +29,13 @@ final class Rollup {
 
     static final int MAX_GROUP_COUNT = 1 << Character.SIZE;
 
-    /** Includes the projections and indexes of {@link Groups}. */
+    /** Includes the columns and indexes of {@link Groups}. */
     private static final int BYTES_PER_GROUP = 80;
 
     private final List<RollupKey> keys;
     private final List<RollupMeasure> measures;
     private final Set<RollupColumn> columnsWithJoins;
-    private final boolean hasPartialKey;
+    private final boolean hasPartialKey; private final long signature;
 
     /** The first bit of each key in the packed codes, and the end of the last key. */
     private final int[] bitOffsets;
@@ -51,7 +51,7 @@ final class Rollup {
 
         this.hasPartialKey = Iterables.any(keys, RollupKey::isPartial);
         this.columnsWithJoins = RollupColumn.selectJoined(Iterables.concat(keys, measures));
-        this.bitOffsets = assignBits(keys);
+        this.signature = RollupColumn.computeSignature(keys, measures); this.bitOffsets = assignBits(keys);
         this.groups = new Groups(dictionary.getKeys(), bitOffsets);
     }
 
@@ -80,10 +80,8 @@ final class Rollup {
         failed = true;
     }
 
-    /** Returns whether {@code available} has all of {@link #getColumnsWithJoins} that have not failed. */
-    boolean needsOnlyJoinedColumns(Set<RollupColumn> available) {
-        return Iterables.all(columnsWithJoins, column -> column.hasFailed() || available.contains(column));
-    }
+    /** Returns false only if the rollup lacks one of the columns with {@code columnSignature}. */
+    boolean mayContainColumns(long columnSignature) { return (columnSignature & ~signature) == 0; }
 
     Set<RollupColumn> getColumnsWithJoins() {
         return columnsWithJoins;
@@ -196,7 +194,7 @@ final class Rollup {
 
         private final long[] packedCodes;
         private final int count;
-        private final Map<Long, Encoding> projections = new ConcurrentHashMap<>();
+        private final Map<Integer, char[]> columns = new ConcurrentHashMap<>();
         private final Map<Integer, Buckets> indexes = new ConcurrentHashMap<>();
 
         private Groups(RowBatch keys, int[] bitOffsets) {
@@ -217,20 +215,14 @@ final class Rollup {
             return (int) (packedCodes[groupId] >>> bitOffsets[keyIndex]) & getCodeMask(keyIndex);
         }
 
-        /** Numbers the distinct values that the groups have for the keys at {@code keyIndexes}. */
-        Encoding projectGroups(int[] keyIndexes) {
-            long keyMask = 0;
-            for (int keyIndex : keyIndexes) {
-                keyMask |= (long) getCodeMask(keyIndex) << bitOffsets[keyIndex];
-            }
-            return count == 0
-                    ? new Encoding(IntArrays.EMPTY_ARRAY, IntArrays.EMPTY_ARRAY, 0)
-                    : projections.computeIfAbsent(keyMask, mask -> {
-                        long[] ids = new long[count];
-                        Arrays.setAll(ids, groupId -> packedCodes[groupId] & mask);
-                        return Encoding.encodeIds(ids, count);
-                    });
-        }
+        /** Returns each group's code of the key at {@code keyIndex}. */
+    char[] getCodes(int keyIndex) {
+        return columns.computeIfAbsent(keyIndex, _ -> {
+            char[] codes = new char[count];
+            for (int groupId = 0; groupId < count; groupId++) { codes[groupId] = (char) getCode(groupId, keyIndex); }
+            return codes;
+        });
+    }
 
         /** Returns the groups by their code of the key at {@code keyIndex}. */
         Buckets indexGroups(int keyIndex) {

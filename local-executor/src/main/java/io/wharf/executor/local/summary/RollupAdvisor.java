@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Learns which keys and measures the large aggregates of one table need, and decides which rollups they get. Thread-safe. */
 final class RollupAdvisor {
 
-    static final int MAX_ROLLUP_COUNT = 96;
+    static final int MAX_ROLLUP_COUNT = 128;
     static final int MAX_MEASURE_COUNT = 12;
 
     /** Fewer statements are served as well by a summary each. */
@@ -62,7 +63,7 @@ final class RollupAdvisor {
             missCount = 0;
         }
 
-        private synchronized boolean hasFailed() {
+        synchronized boolean hasFailed() {
             return requiredMissCount > 1;
         }
     }
@@ -140,16 +141,20 @@ final class RollupAdvisor {
         return recurs ? demand : null;
     }
 
-    /** Returns a rollup for {@code query}, and up to twice as many others as the table has, so that few scans cover all statements. */
-    List<Rollup> designRollups(RollupQuery query, Demand demand, Set<Rollup> existing) {
-        List<RollupMeasure> allMeasures = Stream.concat(
-                        query.measures().stream(), listRecurring(RollupMeasure.class).stream())
-                .distinct()
-                .limit(MAX_MEASURE_COUNT)
-                .toList();
-        return new RollupDesigner(
-                        demand.hasFailed() ? List.of() : listRecurring(RollupKey.class), allMeasures, existing)
-                .designRollups(query.keys(), Math.min(2 * existing.size(), MAX_ROLLUP_COUNT / 2 - existing.size()));
+    /**
+     * Returns a rollup for {@code query}, those that the {@code missedQueries} lack, and up to twice as many others as the table
+     * has, so that few scans cover all statements.
+     */
+    List<Rollup> designRollups(RollupQuery query, Demand demand, List<RollupQuery> missedQueries, Set<Rollup> existing) {
+        RollupDesigner designer = new RollupDesigner(demand.hasFailed() ? List.of() : listRecurring(RollupKey.class), listRecurring(RollupMeasure.class), existing);
+        List<Rollup> rollups = Lists.newArrayList(designer.designRollup(query));
+        for (RollupQuery missed : missedQueries) {
+            if (existing.size() + rollups.size() < MAX_ROLLUP_COUNT && !Iterables.any(Iterables.concat(existing, rollups), missed::canUse)) {
+                rollups.add(designer.designRollup(missed));
+            }
+        }
+        rollups.addAll(designer.coverCombinations(Math.min(2 * existing.size(), MAX_ROLLUP_COUNT / 2 - existing.size() - rollups.size())));
+        return rollups;
     }
 
     private <C extends RollupColumn> List<C> listRecurring(Class<C> type) {

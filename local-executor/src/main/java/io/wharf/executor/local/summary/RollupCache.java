@@ -77,6 +77,12 @@ final class RollupCache {
                                 execution));
     }
 
+    boolean hasRollup(RollupPlan plan, Execution execution) {
+        TableRollups table = tables.getIfPresent(createKey(plan.source(), execution));
+        try { return table != null && table.hasRollup(plan, execution); }
+        catch (WharfException failedConstant) { return false; }
+    }
+
     /** See {@link TableRollups#recordMiss}. */
     @Nullable
     Rows recordMiss(List<RollupPlan> plans, SummaryRequest request, long cost) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import io.wharf.sql.plan.Expression;
@@ -23,7 +24,10 @@ abstract sealed class RollupColumn permits RollupKey, RollupMeasure {
 
     private static final long MIN_REPLACEMENT_SECONDS = 60;
 
-    private final Definition definition;
+    private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
+
+private final long signatureBit = Long.rotateLeft(1, INSTANCE_COUNT.getAndIncrement());
+private final Definition definition;
     private final long creationSeconds = SummaryCache.getClockSeconds();
     private volatile boolean failed;
 
@@ -40,6 +44,20 @@ abstract sealed class RollupColumn permits RollupKey, RollupMeasure {
     static Set<RollupColumn> selectJoined(Iterable<RollupColumn> columns) {
         return ImmutableSet.copyOf(
                 Iterables.filter(columns, column -> !column.getJoins().isEmpty()));
+    }
+
+    /** Returns whether {@code available} has all of {@code required} that have not failed. */
+    static boolean containsColumns(Set<RollupColumn> available, Set<RollupColumn> required) {
+        return Iterables.all(required, column -> column.hasFailed() || available.contains(column));
+    }
+
+    /** Returns a Bloom filter of the columns: that of a superset has all of its bits. */
+    static long computeSignature(List<RollupKey> keys, List<RollupMeasure> measures) {
+        long signature = 0;
+        for (RollupColumn column : Iterables.concat(keys, measures)) {
+            signature |= column.signatureBit;
+        }
+        return signature;
     }
 
     final Expression getExpression() {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -31,13 +32,13 @@ final class RollupDesigner {
     /** The keys with one value, such as the flag of a join that always matches. */
     private final List<RollupKey> constantKeys;
 
-    private final List<RollupMeasure> measures;
+    private final List<RollupMeasure> commonMeasures;
 
     /** The small sets of {@link #candidates} that no rollup has, the most likely first. */
     private final List<Set<RollupKey>> uncovered = new ArrayList<>();
 
-    /** {@code recurringKeys} has the most frequent first. All new rollups get {@code measures}. */
-    RollupDesigner(List<RollupKey> recurringKeys, List<RollupMeasure> measures, Collection<Rollup> existing) {
+    /** {@code recurringKeys} and {@code recurringMeasures} have the most frequent first. */
+    RollupDesigner(List<RollupKey> recurringKeys, List<RollupMeasure> recurringMeasures, Collection<Rollup> existing) {
         this.candidates = recurringKeys.stream()
                 .filter(key -> !key.isPartial() && key.getCodeCount() > 1)
                 .limit(MAX_CANDIDATE_COUNT)
@@ -45,7 +46,7 @@ final class RollupDesigner {
         this.constantKeys = recurringKeys.stream()
                 .filter(key -> !key.isPartial() && key.getCodeCount() == 1)
                 .toList();
-        this.measures = measures;
+        this.commonMeasures = recurringMeasures.stream().limit(RollupAdvisor.MAX_MEASURE_COUNT).toList();
         for (int size = 1; size <= Math.min(MAX_COMBINATION_SIZE, candidates.size()); size++) {
             Sets.combinations(new LinkedHashSet<>(candidates), size).stream()
                     .filter(RollupDesigner::canCombine)
@@ -54,7 +55,7 @@ final class RollupDesigner {
         }
         existing.stream()
                 .filter(rollup ->
-                        rollup.getMeasures().containsAll(measures) && !rollup.hasPartialKey() && servesSubsets(rollup))
+                        rollup.getMeasures().containsAll(commonMeasures) && !rollup.hasPartialKey() && servesSubsets(rollup))
                 .forEach(this::recordCoverage);
     }
 
@@ -72,17 +73,20 @@ final class RollupDesigner {
                                 : MAX_COMBINED_GROUP_COUNT);
     }
 
-    /** Returns a rollup that has {@code requiredKeys}, and then up to {@code maxExtraCount} others. */
-    List<Rollup> designRollups(List<RollupKey> requiredKeys, int maxExtraCount) {
-        List<Rollup> rollups = Lists.newArrayList(extendKeys(requiredKeys));
-        while (rollups.size() <= maxExtraCount && !uncovered.isEmpty()) {
-            rollups.add(extendKeys(uncovered.getFirst()));
-        }
+    /** Returns a rollup that has the columns of {@code query}. */
+    Rollup designRollup(RollupQuery query) {
+        return extendKeys(query.keys(), Stream.concat(query.measures().stream(), commonMeasures.stream()).distinct().limit(RollupAdvisor.MAX_MEASURE_COUNT).toList());
+    }
+
+    /** Returns up to {@code maxCount} rollups for the combinations of keys that none has yet. */
+    List<Rollup> coverCombinations(int maxCount) {
+        List<Rollup> rollups = new ArrayList<>();
+        while (rollups.size() < maxCount && !uncovered.isEmpty()) { rollups.add(extendKeys(uncovered.getFirst(), commonMeasures)); }
         return rollups;
     }
 
     /** Repeatedly adds the key that covers the most combinations for its number of values. */
-    private Rollup extendKeys(Collection<RollupKey> requiredKeys) {
+    private Rollup extendKeys(Collection<RollupKey> requiredKeys, List<RollupMeasure> measures) {
         Set<RollupKey> keys = new LinkedHashSet<>(requiredKeys);
         while (true) {
             RollupKey best = null;

@@ -17,7 +17,7 @@ final class RollupKey extends RollupColumn {
     static final int CODE_BITS = 12;
 
     private static final int MAX_CODE_COUNT = 1 << CODE_BITS;
-    private static final int MAX_FREQUENT_VALUE_COUNT = 511;
+    private static final int MAX_FREQUENT_VALUE_COUNT = 127;
     private static final int MIN_SAMPLE_FREQUENCY = 6;
 
     private final KeyDictionary dictionary;

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.summary.GroupAccumulator.CodeFilter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.wharf.data.SqlType;
@@ -42,7 +43,10 @@ record RollupQuery(
     /** Numbers the groups on their way through the deferred steps. No plan has a negative symbol id. */
     private static final Symbol ORDINAL = new Symbol(-1, SqlType.BIGINT);
 
-    /** A condition on the {@linkplain #createValueSymbol value} of a key. It is evaluated on the key's dictionary. One thread uses it. */
+    /** Allows for the values that appear after a rollup was built. */
+private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
+
+/** A condition on the {@linkplain #createValueSymbol value} of a key. It is evaluated on the key's dictionary. One thread uses it. */
     static final class KeyTest {
         private final RollupKey key;
         private final Expression condition;
@@ -68,10 +72,6 @@ record RollupQuery(
         }
     }
 
-    /** The result of a {@link KeyTest} on the key at {@code keyIndex} of a rollup: the codes that pass, and a flag of 1 for each of them. */
-    @SuppressWarnings("ArrayRecordComponent") // Filters are never compared.
-    private record CodeFilter(RollupKey key, int keyIndex, IntArrayList codes, byte[] flags) {}
-
     RollupQuery(RollupPlan plan, List<KeyTest> tests, List<RollupKey> inputKeys, List<RollupMeasure> measures) {
         this(plan, tests, inputKeys, measures, new ArrayList<>());
         for (RollupKey key : Iterables.concat(Lists.transform(tests, test -> test.key), inputKeys)) {
@@ -96,116 +96,48 @@ record RollupQuery(
     }
 
     Rows computeResult(RollupTotals.WindowRows rows, Execution execution) {
-        Rollup rollup = rows.rollup();
-        int maxRowCount = 0;
-        for (EncodedRows.Slice slice : rows.slices()) {
-            // This assigns the groups that are new.
-            var _ = slice.rows().getGroupIds(rollup);
-            maxRowCount = Math.max(maxRowCount, slice.end() - slice.start());
-        }
-        Rollup.Groups groups = rollup.getGroups();
-        int[] keyIndexes = EncodedRows.findColumns(rollup.getKeys(), inputKeys);
-        Encoding projection = groups.projectGroups(keyIndexes);
-        List<CodeFilter> filters = evaluateTests(rollup, execution);
-        GroupSums sums = new GroupSums(measures.size(), Math.max(1, projection.codeCount()));
-        addTotal(rows, groups, filters, projection.codes(), sums);
-        int[] sourceIds = new int[maxRowCount];
-        int[] targetIds = new int[maxRowCount];
-        for (EncodedRows.Slice slice : rows.slices()) {
-            int count = selectRows(slice, filters, sourceIds);
-            char[] groupIds = slice.rows().getGroupIds(rollup);
-            int[] projectedIds = projection.codes();
-            for (int index = 0; index < count; index++) {
-                targetIds[index] = projectedIds[groupIds[sourceIds[index]]];
+        // All rows were encoded before these counts are read. A result group's id has a digit for each input.
+        int[] codeCounts = new int[inputKeys.size()];
+        int[] strides = new int[codeCounts.length];
+        long groupCount = 1;
+        for (int index = 0; index < codeCounts.length; index++) {
+            int firstIndex = inputKeys.indexOf(inputKeys.get(index));
+            codeCounts[index] = firstIndex < index ? codeCounts[firstIndex] : Math.max(1, inputKeys.get(index).getCodeCount());
+            strides[index] = firstIndex < index ? strides[firstIndex] : (int) groupCount;
+            groupCount *= firstIndex < index ? 1 : codeCounts[index];
+            if (groupCount > MAX_RESULT_GROUP_COUNT) {
+                throw FallbackException.createCostLimit("the keys of a query have more than " + MAX_RESULT_GROUP_COUNT + " combinations");
             }
-            sums.addGroups(
-                    slice.rows().getValues(),
-                    slice.rows().findMeasures(measures),
-                    sourceIds,
-                    targetIds,
-                    count,
-                    slice.sign());
+        }
+        List<CodeFilter> filters = evaluateTests( execution);
+        GroupAccumulator accumulator = new GroupAccumulator(filters, inputKeys, strides, new GroupSums(measures.size(), (int) groupCount));
+        accumulator.addTotal(rows.rollup(), rows.sums(), measures);
+        for (EncodedRows.Slice slice : rows.slices()) {
+            accumulator.addSlice(slice, measures);
         }
         if (Iterables.any(keys, RollupColumn::hasFailed) || Iterables.any(measures, RollupColumn::hasFailed)) {
             throw new FallbackException("a column of a rollup has failed during the query");
         }
-        return finishGroups(
-                sums,
-                (inputIndex, id) -> groups.getCode(projection.firstIndexes()[id], keyIndexes[inputIndex]),
-                execution);
+        return finishGroups(accumulator.getSums(), (inputIndex, id) -> id / strides[inputIndex] % codeCounts[inputIndex], execution);
     }
 
     /** Returns the most selective filter first. */
-    private List<CodeFilter> evaluateTests(Rollup rollup, Execution execution) {
+    private List<CodeFilter> evaluateTests( Execution execution) {
         List<CodeFilter> filters = new ArrayList<>(tests.size());
         for (KeyTest test : tests) {
             IntArrayList codes = test.findCodes(execution);
             byte[] flags = new byte[test.key.getCodeCount()];
 
             codes.forEach((int code) -> flags[code] = 1);
-            filters.add(new CodeFilter(test.key, rollup.getKeys().indexOf(test.key), codes, flags));
+            filters.add(new CodeFilter(test.key,  codes, flags));
         }
-        filters.sort(Comparator.comparingDouble(filter -> (double) filter.codes.size() / filter.flags.length));
+        filters.sort(Comparator.comparingDouble(filter -> (double) filter.codes().size() / filter.flags().length));
         return filters;
     }
 
-    private void addTotal(
-            RollupTotals.WindowRows rows,
-            Rollup.Groups groups,
-            List<CodeFilter> filters,
-            int[] projectedIds,
-            GroupSums sums) {
-        int groupCount = rows.sums().getGroupCount();
-        int[] sourceMeasures = EncodedRows.findColumns(rows.rollup().getMeasures(), measures);
-        if (filters.isEmpty()) {
-            sums.addGroups(rows.sums(), sourceMeasures, Vectors.createIndexes(groupCount), projectedIds, groupCount, 1);
-            return;
-        }
-        Buckets index = groups.indexGroups(filters.getFirst().keyIndex);
-        IntArrayList candidates = new IntArrayList();
-        filters.getFirst().codes.forEach((int code) -> {
-            if (code + 1 < index.getOffsets().length) {
-                candidates.addElements(
-                        candidates.size(),
-                        index.getIndexes(),
-                        index.getStart(code),
-                        index.getEnd(code) - index.getStart(code));
-            }
-        });
-        int[] sourceIds = candidates.elements();
-        int count = candidates.size();
-        for (CodeFilter filter : filters) {
-            int candidateCount = count;
-            count = 0;
-            for (int candidate = 0; candidate < candidateCount; candidate++) {
-                int groupId = sourceIds[candidate];
-                sourceIds[count] = groupId;
-                count += groupId < groupCount ? filter.flags[groups.getCode(groupId, filter.keyIndex)] : 0;
-            }
-        }
-        sums.addGroups(rows.sums(), sourceMeasures, sourceIds, gatherIds(projectedIds, sourceIds, count), count, 1);
-    }
+    
 
-    /** Stores the indexes of the rows of {@code slice} that pass {@code filters} in {@code indexes}, and returns their number. */
-    private static int selectRows(EncodedRows.Slice slice, List<CodeFilter> filters, int[] indexes) {
-        int start = slice.start();
-        int count = slice.end() - start;
-        for (int index = 0; index < count; index++) {
-            indexes[index] = start + index;
-        }
-        for (CodeFilter filter : filters) {
-            char[] codes = slice.rows().getCodes(filter.key);
-            byte[] flags = filter.flags;
-            int candidateCount = count;
-            count = 0;
-            for (int candidate = 0; candidate < candidateCount; candidate++) {
-                int index = indexes[candidate];
-                indexes[count] = index;
-                count += flags[codes[index]];
-            }
-        }
-        return count;
-    }
+    
 
     private static int[] gatherIds(int[] ids, int[] indexes, int count) {
         int[] gathered = new int[count];

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.wharf.executor.local.runtime.Execution;
@@ -124,16 +125,14 @@ final class RollupTotals {
     }
 
     /** Returns the rows by which {@code window} differs from that of {@code state} as of {@code position}, or null if they are too many. */
-    private @Nullable List<EncodedRows.Slice> findMovedRows(
-            Rollup rollup,
+    private @Nullable List<EncodedRows.Slice> findMovedRows(Set<RollupColumn> joinedColumns,
             WindowTotal.State state,
             ValueRange window,
             ChangeLog.Position position,
             @Nullable Execution execution) {
         List<EncodedRows.Slice> slices = new ArrayList<>();
         for (SlidingWindow.Move move : SlidingWindow.listMoves(state.window(), window)) {
-            if (!boundaries.collectRows(
-                    rollup, move.range(), move.sign(), position, getMaxMoveCost(state.rowCount()), execution, slices)) {
+            if (!boundaries.collectRows(joinedColumns, move.range(), move.sign(), position, getMaxMoveCost(state.rowCount()), execution, slices)) {
                 return null;
             }
         }
@@ -142,7 +141,7 @@ final class RollupTotals {
 
     /** Returns the rows of {@code window} as of {@code position}, or null if no total of {@code rollup} is near that window. */
     @Nullable
-    WindowRows findRows(Rollup rollup, ValueRange window, ChangeLog.Position position, Execution execution) {
+    WindowRows findRows(Rollup rollup, RollupQuery query, ValueRange window, ChangeLog.Position position, Execution execution) {
         WindowTotal total = findClosest(rollup, window);
         if (total == null) {
             return null;
@@ -152,15 +151,18 @@ final class RollupTotals {
         if (!total.mayReach(distance)) {
             return null;
         }
-        List<EncodedRows.Slice> slices = findMovedRows(rollup, state, window, position, execution);
+        long nodeCount = position.getNode().sequence - state.node().sequence;
+    boolean canMove = position.isAtNode() && nodeCount >= 0;
+    // The log before a new total has only the columns of the queries that waited for it.
+    Set<RollupColumn> joinedColumns = nodeCount >= 0 ? rollup.getColumnsWithJoins() : RollupColumn.selectJoined(Iterables.concat(query.keys(), query.measures()));
+    List<EncodedRows.Slice> slices = findMovedRows(joinedColumns, state, window, position, execution);
         if (slices == null) {
             total.recordUnreachable(distance);
             return null;
         }
         boolean isJump = EncodedRows.Slice.sumCosts(slices) > source.cache().getMinDirectCost();
-        position.collectChanges(rollup, state.node(), state.window(), 1, slices);
-        long nodeCount = position.getNode().sequence - state.node().sequence;
-        boolean canMove = position.isAtNode() && nodeCount >= 0;
+        position.collectChanges(joinedColumns, state.node(), state.window(), 1, slices);
+        
         if (!isJump) {
             total.getWindow().advanceTo(window);
         }
@@ -305,16 +307,16 @@ final class RollupTotals {
             WindowTotal total, ValueRange window, ChangeLog.Version version, @Nullable Execution execution) {
         Rollup rollup = total.getRollup();
         WindowTotal.State state = total.getState();
-        ChangeLog.Position position = version.getPosition(rollup.getColumnsWithJoins());
+        Set<RollupColumn> joinedColumns = rollup.getColumnsWithJoins(); ChangeLog.Position position = version.getPosition(joinedColumns);
         List<EncodedRows.Slice> movedRows;
         try {
-            movedRows = findMovedRows(rollup, state, window, position, execution);
+            movedRows = findMovedRows(joinedColumns, state, window, position, execution);
         } catch (FallbackException coldColumns) {
             movedRows = null;
         }
         try {
             List<EncodedRows.Slice> slices = Objects.requireNonNullElseGet(movedRows, ArrayList::new);
-            position.collectChanges(rollup, state.node(), state.window(), 1, slices);
+            position.collectChanges(joinedColumns, state.node(), state.window(), 1, slices);
             return state.applySlices(rollup, slices, movedRows == null ? state.window() : window, version.node());
         } catch (FallbackException e) {
             removeTotal(total);
@@ -362,7 +364,7 @@ final class RollupTotals {
         TableDifference difference = TableDifference.findDifference(head.table(), source.getTable(snapshot));
         Set<RollupColumn> joinedColumns = DifferenceReader.readDifference(
                 encoder, head.snapshot(), difference, execution, (rows, sign) -> addToStates(rows, sign, states));
-        states.keySet().removeIf(total -> !total.getRollup().needsOnlyJoinedColumns(joinedColumns));
+        states.keySet().removeIf(total -> !RollupColumn.containsColumns(joinedColumns, total.getRollup().getColumnsWithJoins()));
         states.forEach((total, state) -> fork.addTotal(total.forkTotal(new WindowTotal.State(
                 state.window(),
                 fork.log.getHead().node(),

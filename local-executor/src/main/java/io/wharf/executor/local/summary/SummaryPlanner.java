@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.operator.AggregateOperator;
 import io.wharf.executor.local.operator.Pipeline;
@@ -17,8 +18,15 @@ import java.util.function.Supplier;
  * Lets the operators of one plan answer from summaries.
  *
  * @param liveSymbols the symbols whose values the query needs
+ * @param rollupPlans receives the plans of each compiled aggregate that has some
  */
-public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols) {
+public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols, List<RollupPlan> rollupPlans) {
+    public SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols) { this(cache, columns, liveSymbols, new ArrayList<>(0)); }
+
+    /** Returns whether a rollup has the columns of one of the compiled aggregates. */
+    public boolean hasRollup(Execution execution) { return rollupPlans.stream().anyMatch(plan -> cache.getRollups().hasRollup(plan, execution)); }
+
+
     /** Returns an operator for {@code plan} that runs {@code scan}, which aggregates {@code input}, until a summary is worthwhile. */
     public Operator compileAggregate(Plan.Aggregate plan, Operator input, AggregateOperator scan) {
         List<Supplier<Measure>> factories = new ArrayList<>();
@@ -35,13 +43,11 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
         AggregateSummary.Layout layout =
                 new AggregateSummary.Layout(plan.keys(), plan.calls(), factories, SummarizedAggregate.MAX_GROUP_COUNT);
         SummaryShape shape = SummaryShape.findShape(pipeline, layout, this);
-        return shape == null
-                ? scan
-                : new SummarizedAggregate(
+        if (shape == null) { return scan; } List<RollupPlan> plans = RollupPlanner.compilePlans(shape, layout, this); rollupPlans.addAll(plans); return new SummarizedAggregate(
                         cache,
                         shape.cacheJoins(layout),
                         layout,
-                        RollupPlanner.compilePlans(shape, layout, this),
+                        plans,
                         PartialAggregation.splitPipeline(pipeline, layout, this),
                         scan);
     }

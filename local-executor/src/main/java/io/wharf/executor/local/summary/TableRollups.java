@@ -1,5 +1,9 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.common.admission.ReadAdmission;
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
@@ -37,7 +41,7 @@ final class TableRollups {
 
     private static final int BUFFER_SIZE_DIVISOR = 10;
 
-    /** A query waits for a build if its scan costs this many times the least that a summary replaces. */
+    /** A query on a partial key waits for a build only if its scan costs this many times the least that a summary replaces. */
     private static final int MIN_WAITING_COST_FACTOR = 32;
 
     /** A build costs more for each row than a scan. That matters for the short scans that nobody waits to replace. */
@@ -53,8 +57,12 @@ final class TableRollups {
     private final long capacityBytes;
     private final RollupAdvisor advisor;
     private final AtomicReference<RowEncoder> encoder;
-    private final WorkLock buildLock = new WorkLock();
+    private final ReadAdmission buildAdmission = new ReadAdmission("the scans that build rollups"); private final WorkLock buildLock = new WorkLock();
     private final WorkLock forkLock = new WorkLock();
+
+    /** The latest query of each demand that no rollup has had the columns for. The next scan for a new rollup serves all of them. */
+    private final Map<RollupAdvisor.Demand, RollupQuery> missedQueries = new ConcurrentHashMap<>();
+
     private final AtomicLong finishedBuildCount = new AtomicLong();
 
     /** The newest is first. */
@@ -119,9 +127,14 @@ final class TableRollups {
         return null;
     }
 
+    boolean hasRollup(RollupPlan plan, Execution execution) {
+        RollupQuery query = plan.bindQuery(advisor::findKey, advisor::findMeasure, execution);
+        return query != null && hasRollup(query);
+    }
+
     private boolean hasRollup(RollupQuery query) {
         for (RollupTotals branch : branches) {
-            if (Iterables.any(branch.getRollups(), query::canUse)) {
+            if (!listRollups(query, branch).isEmpty()) {
                 return true;
             }
         }
@@ -131,8 +144,8 @@ final class TableRollups {
     /** Returns the rollups that can answer {@code query}, the smallest first. */
     private static List<Rollup> listRollups(RollupQuery query, RollupTotals totals) {
         List<Rollup> rollups = new ArrayList<>();
-        for (Rollup rollup : totals.getRollups()) {
-            if (query.canUse(rollup)) {
+        long signature = RollupColumn.computeSignature(query.keys(), query.measures());
+for (Rollup rollup : totals.getRollups()) { if (rollup.mayContainColumns(signature) && query.canUse(rollup)) {
                 rollups.add(
                         !rollups.isEmpty()
                                         && rollup.getGroupCount()
@@ -163,7 +176,7 @@ final class TableRollups {
     private static @Nullable Rows readTotals(
             RollupQuery query, ValueRange window, Location location, Execution execution) {
         for (Rollup rollup : listRollups(query, location.totals)) {
-            RollupTotals.WindowRows rows = location.totals.findRows(rollup, window, location.position, execution);
+            RollupTotals.WindowRows rows = location.totals.findRows(rollup, query, window, location.position, execution);
             if (rows != null) {
                 return query.computeResult(rows, execution);
             }
@@ -189,20 +202,25 @@ final class TableRollups {
             return null;
         }
         long rowCount = request.shape().estimateRowCount(cost);
-        boolean waits =
+        boolean waits = !Iterables.any(query.keys(), RollupKey::isPartial) ||
                 rowCount >= (long) MIN_WAITING_COST_FACTOR * source.cache().getMinDirectCost();
         RollupAdvisor.Demand demand =
                 advisor.recordMiss(query, waits ? rowCount : rowCount / BACKGROUND_CREDIT_DIVISOR);
-        if (demand == null || !demand.mayBuild()) {
+        if (demand != null && !demand.hasFailed() && !hasRollup(query)) { missedQueries.put(demand, query); }
+if (demand == null || !demand.mayBuild()) {
             return null;
         }
-        if (!waits) {
+        
+if (!waits) {
             if (buildLock.tryAcquire() == null) {
                 var _ = startBuild(query, demand, window, false, request.getSnapshot());
             }
             return null;
         }
-        long startNanos = System.nanoTime();
+        return buildAdmission.callRead(() -> awaitResult(query, demand, request)); }
+
+    private @Nullable Rows awaitResult(RollupQuery query, RollupAdvisor.Demand demand, SummaryRequest request) {
+    Execution execution = request.execution(); ValueRange window = request.window(); long startNanos = System.nanoTime();
         // A query that waits needs these columns in the log from its own snapshot.
         extendEncoder(query.keys(), query.measures(), window);
         addFirstBranch(request.getSnapshot());
@@ -283,7 +301,7 @@ final class TableRollups {
                     || !builders.get().admitScan()) {
                 return false;
             }
-            List<Rollup> rollups = advisor.designRollups(query, demand, totals.getRollups());
+            List<Rollup> rollups = advisor.designRollups(query, demand, takeMissedQueries(), totals.getRollups());
             // The log must have the new columns from the version that the builder scans.
             encoder.updateAndGet(current -> current.extendEncoder(rollups, source.subtractMargin(window.start())));
             builders.get().addRollups(rollups);
@@ -298,6 +316,10 @@ final class TableRollups {
             }
             throw e;
         }
+    }
+
+    private List<RollupQuery> takeMissedQueries() {
+        return missedQueries.keySet().stream().flatMap(demand -> Stream.ofNullable(missedQueries.remove(demand))).toList();
     }
 
     private void extendEncoder(List<RollupKey> keys, List<RollupMeasure> measures, ValueRange window) {
@@ -354,7 +376,7 @@ final class TableRollups {
             if (closest == null) {
                 return null;
             }
-            ChangeLog.Position position = closest.getLog().findPosition(execution);
+            ChangeLog.Position position = closest.getLog().findPosition(execution, this::createExecution);
             if (position != null) {
                 return new Location(closest, position);
             }
@@ -433,7 +455,7 @@ final class TableRollups {
                     total.getRollup().getMeasures(),
                     source.subtractMargin(total.getState().window().start()));
         }
-        encoder.set(required);
+        encoder.set(required); missedQueries.clear();
         advisor.retainColumns(Lists.transform(totals, WindowTotal::getRollup));
     }
 }
