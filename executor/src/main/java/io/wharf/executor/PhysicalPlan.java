@@ -19,5 +19,7 @@ public interface PhysicalPlan {
     QueryProfile tryProfile(ExecutionContext context);
 
     /** Returns whether a rollup has the columns of an aggregate of the plan. The costs of earlier runs then predict nothing. */
-    default boolean hasRollup(ExecutionContext context) { return false; }
+    default boolean hasRollup(ExecutionContext context) {
+        return false;
+    }
 }

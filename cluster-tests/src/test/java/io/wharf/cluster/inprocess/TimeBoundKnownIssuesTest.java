@@ -33,7 +33,6 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
     }
 
     @Test
-    
     void refusesAHeavyQueryThatWaitsBehindALongScan(@TempDir Path directory) {
         AtomicLong nowNanos = new AtomicLong();
         AdmissionQueue queue = new AdmissionQueue(

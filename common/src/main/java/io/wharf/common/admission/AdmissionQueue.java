@@ -12,12 +12,14 @@ import java.util.concurrent.TimeUnit;
  * requests that would wait too long. Those of the burst may wait longer, but not without limit. Thread-safe.
  */
 public final class AdmissionQueue {
-    private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60); private static final Duration MAX_ELAPSED_WAIT = Duration.ofMinutes(2);
+    private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60);
+    private static final Duration MAX_ELAPSED_WAIT = Duration.ofMinutes(2);
     private static final int MAX_WAITING_COUNT = 10_000;
 
     private record Waiter(CompletableFuture<Boolean> grant, long arrivalNanos) {}
 
-private final String resource; private final Ticker ticker;
+    private final String resource;
+    private final Ticker ticker;
     private final DelayLimits limits;
     private final Backlog backlog;
     private final ArrayDeque<Waiter> newWaiters = new ArrayDeque<>();
@@ -28,7 +30,8 @@ private final String resource; private final Ticker ticker;
     public AdmissionQueue(String resource, int permitCount, DelayLimits limits, Ticker ticker) {
         this.resource = resource;
         this.freeCount = permitCount;
-        this.limits = limits; this.ticker = ticker;
+        this.limits = limits;
+        this.ticker = ticker;
         this.backlog = new Backlog(limits, ticker);
     }
 
@@ -75,8 +78,13 @@ private final String resource; private final Ticker ticker;
         while (backlog.isOverloaded()
                 && newWaiters.size() > limits.guaranteedWaitingCount()
                 && backlog.estimateDelayNanos(newWaiters.size()) > MAX_EXPECTED_BURST_WAIT.toNanos()) {
-            newWaiters.removeLast().grant.complete(false); }
-    while (!newWaiters.isEmpty() && ticker.read() - newWaiters.getFirst().arrivalNanos > MAX_ELAPSED_WAIT.toNanos()) { newWaiters.remove().grant.complete(false); } }
+            newWaiters.removeLast().grant.complete(false);
+        }
+        while (!newWaiters.isEmpty()
+                && ticker.read() - newWaiters.getFirst().arrivalNanos > MAX_ELAPSED_WAIT.toNanos()) {
+            newWaiters.remove().grant.complete(false);
+        }
+    }
 
     /** Returns whether the request gets a permit, which the caller then releases. */
     synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted) {

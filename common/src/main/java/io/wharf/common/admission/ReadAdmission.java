@@ -1,6 +1,5 @@
 package io.wharf.common.admission;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the small reads that miss a node's caches. They wait in several pools and at the store, so their delay is estimated from the

@@ -60,7 +60,9 @@ class AdmissionQueueTest {
         assertThat(waiters.subList(0, 8)).noneMatch(CompletableFuture::isDone);
         assertThat(waiters.getLast()).isCompletedWithValue(false);
 
-    nowNanos++; queue.refuseExcessRequests(); assertThat(waiters).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
+        nowNanos++;
+        queue.refuseExcessRequests();
+        assertThat(waiters).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
     }
 
     private List<CompletableFuture<Boolean>> requestPermits(int count) {

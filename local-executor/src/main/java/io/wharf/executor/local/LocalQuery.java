@@ -1,6 +1,5 @@
 package io.wharf.executor.local;
 
-import io.wharf.executor.local.summary.SummaryPlanner;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
@@ -13,6 +12,7 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Subquery;
+import io.wharf.executor.local.summary.SummaryPlanner;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -38,7 +38,8 @@ final class LocalQuery implements PhysicalPlan {
     private final Supplier<Planner> plannerFactory;
     private final Operator root;
     private final IdentityHashMap<Plan, Subquery> subqueries;
-    private final ColumnCache columns; private final @Nullable SummaryPlanner summaries;
+    private final ColumnCache columns;
+    private final @Nullable SummaryPlanner summaries;
 
     /** Throws {@link FallbackException} if {@code plan} has no local form. */
     LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns) {
@@ -48,9 +49,14 @@ final class LocalQuery implements PhysicalPlan {
         this.plannerFactory = plannerFactory;
         this.root = planner.compileRoot();
         this.subqueries = planner.getSubqueries();
-        this.columns = columns; this.summaries = planner.getSummaries(); }
+        this.columns = columns;
+        this.summaries = planner.getSummaries();
+    }
 
-    @Override public boolean hasRollup(ExecutionContext context) { return summaries != null && summaries.hasRollup(new Execution(context, subqueries)); }
+    @Override
+    public boolean hasRollup(ExecutionContext context) {
+        return summaries != null && summaries.hasRollup(new Execution(context, subqueries));
+    }
 
     @Override
     public @Nullable RowStream tryExecute(ExecutionContext context) {

@@ -98,9 +98,12 @@ final class Planner {
         return subqueries;
     }
 
-    @Nullable SummaryPlanner getSummaries() { return summaries; }
+    @Nullable
+    SummaryPlanner getSummaries() {
+        return summaries;
+    }
 
-Operator compileRoot() {
+    Operator compileRoot() {
         Operator operator = compilePlan(root, List.of());
         List<Expression> constants = List.copyOf(pushedConstants);
         return constants.isEmpty()

@@ -22,7 +22,14 @@ final class QueryStatistics {
         awaitsBreakEven = isAnalytic;
     }
 
-    boolean hasRemainingSkips() { if (answeredLocally) { return false; } synchronized (this) { return remainingSkipCount > 0; } }
+    boolean hasRemainingSkips() {
+        if (answeredLocally) {
+            return false;
+        }
+        synchronized (this) {
+            return remainingSkipCount > 0;
+        }
+    }
 
     /** Returns whether this run goes straight to the general executor. If so, the caller calls {@link #finishSkip}. */
     boolean tryStartSkip() {

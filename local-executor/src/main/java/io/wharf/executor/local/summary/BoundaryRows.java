@@ -1,14 +1,16 @@
 package io.wharf.executor.local.summary;
 
-import java.util.Set;
 import com.google.common.math.LongMath;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.table.DatabaseSnapshot;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +22,18 @@ final class BoundaryRows {
     /** A block with few rows says little about the density further on. */
     private static final double MAX_GROWTH_FACTOR = 8;
 
+    /** How far a block of timestamps without a neighbor extends on each side. A load has a fixed cost for each file. */
+    private static final long INITIAL_MARGIN_MICROS = 250_000;
+
+    /** A shorter range of timestamps is usually that of many delayed queries, which should not all estimate its cost. */
+    private static final long MAX_UNCHECKED_MICROS = 5_000_000;
+
     /** The rows in {@code range} as of {@code node}. */
     private record Block(
             ValueRange range, EncodedRows rows, ChangeLog.Node node, RowEncoder encoder, long creationNanos) {}
 
+    private final RollupSource source;
+    private final Function<DatabaseSnapshot, Execution> detachExecution;
     private final ChangeLog log;
     private final Supplier<RowEncoder> encoders;
     private final long maxSizeBytes;
@@ -33,7 +43,14 @@ final class BoundaryRows {
     private final ConcurrentNavigableMap<Long, Block> blocks = new ConcurrentSkipListMap<>();
 
     /** {@code maxSizeBytes} applies to the blocks and, separately, to the part of {@code log} that they retain. */
-    BoundaryRows(ChangeLog log, Supplier<RowEncoder> encoders, long maxSizeBytes) {
+    BoundaryRows(
+            RollupSource source,
+            ChangeLog log,
+            Supplier<RowEncoder> encoders,
+            long maxSizeBytes,
+            Function<DatabaseSnapshot, Execution> detachExecution) {
+        this.source = source;
+        this.detachExecution = detachExecution;
         this.log = log;
         this.encoders = encoders;
         this.maxSizeBytes = maxSizeBytes;
@@ -66,8 +83,30 @@ final class BoundaryRows {
             block.rows.collectSlice(part, sign, output);
             position.collectChanges(joinedColumns, block.node, part, sign, output);
             start = part.end();
+            if (start == range.end() && execution != null && source.hasTimeWindow()) {
+                prefetchSuccessor(block, start);
+            }
         }
         return true;
+    }
+
+    /** Starts the load of the next block once a bound at {@code value} has passed the middle of {@code block}. */
+    private void prefetchSuccessor(Block block, long value) {
+        long end = block.range.end();
+        if (end == Long.MAX_VALUE
+                || (double) end - value > block.range.getLength() / 2
+                || findBlock(end) != null
+                || loadLock.tryAcquire() != null) {
+            return;
+        }
+        var _ = loadLock.runAndRelease(
+                () -> RollupCache.runInBackground(() -> {
+                    var _ = loadBlock(
+                            new ValueRange(end, end + 1),
+                            (long) (MAX_GROWTH_FACTOR * TARGET_ROW_COUNT),
+                            detachExecution.apply(log.getHead().snapshot()));
+                }),
+                source.cache().getQueueThreads());
     }
 
     private @Nullable Block findOrLoadBlock(ValueRange range, long maxCost, Execution execution) {
@@ -78,6 +117,7 @@ final class BoundaryRows {
             }
             // A range that continues no block is often too long, and finding that out must not delay the others.
             if (!hasWaited
+                    && !(source.hasTimeWindow() && range.getLength() < MAX_UNCHECKED_MICROS)
                     && findBlock(range.start() - 1) == null
                     && encoders.get()
                                     .openScan(range, log.getHead().snapshot(), execution)
@@ -114,16 +154,18 @@ final class BoundaryRows {
         }
         long maxEnd = Objects.requireNonNullElse(blocks.higherKey(range.start()), Long.MAX_VALUE);
         ValueRange required = new ValueRange(range.start(), Math.min(range.end(), maxEnd));
-        ValueRange loaded = required;
-        if (previous != null && previous.getValue().range.end() == range.start()) {
-            double length = previous.getValue().range.getLength()
-                    * Math.min(
-                            MAX_GROWTH_FACTOR,
-                            TARGET_ROW_COUNT / previous.getValue().rows.getRowCount());
-            loaded = new ValueRange(
-                    range.start(),
-                    Math.clamp(LongMath.saturatedAdd(range.start(), (long) length), required.end(), maxEnd));
-        }
+        long minStart =
+                previous == null ? Long.MIN_VALUE : previous.getValue().range.end();
+        Block neighbor =
+                previous != null && minStart == range.start() ? previous.getValue() : blocks.get(required.end());
+        long margin = neighbor != null
+                ? (long) (neighbor.range.getLength()
+                        * Math.min(MAX_GROWTH_FACTOR, TARGET_ROW_COUNT / neighbor.rows.getRowCount()))
+                : source.hasTimeWindow() ? INITIAL_MARGIN_MICROS : 0;
+        // Delayed queries need the rows before the range.
+        ValueRange loaded = new ValueRange(
+                Math.max(minStart, LongMath.saturatedSubtract(range.start(), margin)),
+                Math.clamp(LongMath.saturatedAdd(range.start(), margin), required.end(), maxEnd));
         ChangeLog.Version head = log.getHead();
         RowEncoder.RangeScan scan = encoder.openScan(loaded, head.snapshot(), execution);
         if (scan.getCost() > maxCost && !loaded.equals(required)) {

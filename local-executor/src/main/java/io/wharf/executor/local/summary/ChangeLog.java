@@ -1,8 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -12,9 +9,12 @@ import io.wharf.table.state.TableDifference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ final class ChangeLog {
     private record Difference(List<Change> changes, long minValue, Set<RollupColumn> joinedColumns) {
         static final Difference EMPTY = new Difference(List.of(), Long.MIN_VALUE, Set.of());
 
-        void requireJoinedColumns(Set<RollupColumn> required) { if (!RollupColumn.containsColumns(joinedColumns, required)) {
+        void requireJoinedColumns(Set<RollupColumn> required) {
+            if (!RollupColumn.containsColumns(joinedColumns, required)) {
                 throw new FallbackException("a difference lacks the changes of a joined table");
             }
         }
@@ -89,7 +90,12 @@ final class ChangeLog {
         /** Appends {@code sign} times the changes in {@code range} from {@code origin}, which may be the later state, to this one. They include those of {@code joinedColumns}. */
         @SuppressWarnings(
                 "ReferenceEquality") // Successive differences share one set of columns, which is checked once.
-        void collectChanges(Set<RollupColumn> joinedColumns, Node origin, ValueRange range, int sign, List<EncodedRows.Slice> output) {
+        void collectChanges(
+                Set<RollupColumn> joinedColumns,
+                Node origin,
+                ValueRange range,
+                int sign,
+                List<EncodedRows.Slice> output) {
             remainder.requireJoinedColumns(joinedColumns);
             Set<RollupColumn> checkedColumns = remainder.joinedColumns;
             boolean isForward = origin.sequence <= node.sequence;
@@ -122,7 +128,8 @@ final class ChangeLog {
 
     ChangeLog(RollupSource source, Supplier<RowEncoder> encoders, DatabaseSnapshot snapshot) {
         this.source = source;
-        this.encoders = encoders; this.appendQueue = new UpdateQueue(source.cache().getQueueThreads());
+        this.encoders = encoders;
+        this.appendQueue = new UpdateQueue(source.cache().getQueueThreads());
         this.versions = List.of(new Version(snapshot, source.getTable(snapshot), new Node(0, 0, 0), System.nanoTime()));
     }
 
@@ -161,14 +168,19 @@ final class ChangeLog {
      *
      * @param detachExecution creates an execution that outlives a cancelled statement
      */
-    @Nullable Position findPosition(Execution execution, Function<DatabaseSnapshot, Execution> detachExecution) {
+    @Nullable
+    Position findPosition(Execution execution, Function<DatabaseSnapshot, Execution> detachExecution) {
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
         Version closest = findClosest(snapshot);
-        if (closest.snapshot.equals(snapshot) || !canAppend(closest, snapshot) || hasSameTables(closest, snapshot, encoders.get().getJoins())) {
+        if (closest.snapshot.equals(snapshot)
+                || !canAppend(closest, snapshot)
+                || hasSameTables(closest, snapshot, encoders.get().getJoins())) {
             return findPosition(closest, execution);
         }
-        CompletableFuture<Optional<Position>> position = appendQueue.submitUpdate(snapshot.getVersion(), 0,
-            () -> Optional.ofNullable(findPosition(findClosest(snapshot), detachExecution.apply(snapshot))));
+        CompletableFuture<Optional<Position>> position = appendQueue.submitUpdate(
+                snapshot.getVersion(),
+                0,
+                () -> Optional.ofNullable(findPosition(findClosest(snapshot), detachExecution.apply(snapshot))));
         WorkLock.awaitCompletion(position, execution.getContext().cancellation());
         return position.join().orElse(null);
     }
@@ -176,7 +188,8 @@ final class ChangeLog {
     private @Nullable Position findPosition(Version origin, Execution execution) {
         RowEncoder encoder = encoders.get();
         return hasSameTables(origin, execution.getContext().snapshot(), encoder.getJoins())
-            ? origin.getPosition(encoder.getColumnsWithJoins()) : derivePosition(origin, execution);
+                ? origin.getPosition(encoder.getColumnsWithJoins())
+                : derivePosition(origin, execution);
     }
 
     /** Like {@link #findPosition}, by the difference from {@code origin}. */

@@ -35,12 +35,19 @@ final class GroupAccumulator {
 
     void addSlice(EncodedRows.Slice slice, List<RollupMeasure> measures) {
         EncodedRows rows = slice.rows();
-        addRange(rows::getCodes, rows.getValues(), rows.findMeasures(measures), slice.start(), slice.end(), slice.sign());
+        addRange(
+                rows::getCodes,
+                rows.getValues(),
+                rows.findMeasures(measures),
+                slice.start(),
+                slice.end(),
+                slice.sign());
     }
 
     void addTotal(Rollup rollup, GroupSums total, List<RollupMeasure> measures) {
         Rollup.Groups groups = rollup.getGroups();
-        Function<RollupKey, char[]> getCodes = key -> groups.getCodes(rollup.getKeys().indexOf(key));
+        Function<RollupKey, char[]> getCodes =
+                key -> groups.getCodes(rollup.getKeys().indexOf(key));
         int[] sourceMeasures = EncodedRows.findColumns(rollup.getMeasures(), measures);
         int groupCount = total.getGroupCount();
         if (filters.isEmpty()) {
@@ -68,7 +75,13 @@ final class GroupAccumulator {
         addBatch(getCodes, total, sourceMeasures, count, 1);
     }
 
-    private void addRange(Function<RollupKey, char[]> getCodes, GroupSums source, int[] sourceMeasures, int start, int end, int sign) {
+    private void addRange(
+            Function<RollupKey, char[]> getCodes,
+            GroupSums source,
+            int[] sourceMeasures,
+            int start,
+            int end,
+            int sign) {
         for (int batchStart = start; batchStart < end; batchStart += BATCH_SIZE) {
             int count = selectRange(getCodes, batchStart, Math.min(end, batchStart + BATCH_SIZE));
             addBatch(getCodes, source, sourceMeasures, count, sign);
@@ -95,7 +108,12 @@ final class GroupAccumulator {
     }
 
     /** Adds those of the first {@code candidateCount} {@link #sourceIds} that pass the filters after the first. */
-    private void addBatch(Function<RollupKey, char[]> getCodes, GroupSums source, int[] sourceMeasures, int candidateCount, int sign) {
+    private void addBatch(
+            Function<RollupKey, char[]> getCodes,
+            GroupSums source,
+            int[] sourceMeasures,
+            int candidateCount,
+            int sign) {
         int count = candidateCount;
         for (int index = 1; count > 0 && index < filters.size(); index++) {
             count = retainMatches(getCodes.apply(filters.get(index).key), filters.get(index).flags, sourceIds, count);

@@ -104,14 +104,22 @@ final class GroupSums {
      * @param sourceMeasures for each measure of this instance, its index in {@code source}
      * @param targetIds null if all are 0
      */
-    void addGroups(GroupSums source, int[] sourceMeasures, int[] sourceIds, int @Nullable [] targetIds, int count, int sign) { if (count == 0) {
+    void addGroups(
+            GroupSums source, int[] sourceMeasures, int[] sourceIds, int @Nullable [] targetIds, int count, int sign) {
+        if (count == 0) {
             return;
         }
         long[] counts = Objects.requireNonNull(rowCounts);
-        if (source.rowCounts != null) { addLane(source.rowCounts, sourceIds, counts, targetIds, count, sign); }
-    else if (targetIds == null) { counts[0] += (long) sign * count; }
-    else { for (int index = 0; index < count; index++) { counts[targetIds[index]] += sign; } }
-for (int measureIndex = 0; measureIndex < lanes.length; measureIndex++) {
+        if (source.rowCounts != null) {
+            addLane(source.rowCounts, sourceIds, counts, targetIds, count, sign);
+        } else if (targetIds == null) {
+            counts[0] += (long) sign * count;
+        } else {
+            for (int index = 0; index < count; index++) {
+                counts[targetIds[index]] += sign;
+            }
+        }
+        for (int measureIndex = 0; measureIndex < lanes.length; measureIndex++) {
             long[][] sourceLanes = source.getLanes(sourceMeasures[measureIndex]);
             for (int lane = sourceLanes.length - 1; lane >= 0; lane--) {
                 if (sourceLanes[lane].length > 0) {
@@ -165,8 +173,16 @@ for (int measureIndex = 0; measureIndex < lanes.length; measureIndex++) {
         return reserved;
     }
 
-    private static void addLane(long[] source, int[] sourceIds, long[] target, int @Nullable [] targetIds, int count, int sign) {
-    if (targetIds == null) { long sum = 0; for (int index = 0; index < count; index++) { sum += source[sourceIds[index]]; } target[0] += sign * sum; return; }
+    private static void addLane(
+            long[] source, int[] sourceIds, long[] target, int @Nullable [] targetIds, int count, int sign) {
+        if (targetIds == null) {
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                sum += source[sourceIds[index]];
+            }
+            target[0] += sign * sum;
+            return;
+        }
         for (int index = 0; index < count; index++) {
             target[targetIds[index]] += sign * source[sourceIds[index]];
         }

@@ -7,9 +7,7 @@ import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.vector.Buckets;
-import io.wharf.executor.local.vector.Encoding;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -35,7 +33,8 @@ final class Rollup {
     private final List<RollupKey> keys;
     private final List<RollupMeasure> measures;
     private final Set<RollupColumn> columnsWithJoins;
-    private final boolean hasPartialKey; private final long signature;
+    private final boolean hasPartialKey;
+    private final long signature;
 
     /** The first bit of each key in the packed codes, and the end of the last key. */
     private final int[] bitOffsets;
@@ -51,7 +50,8 @@ final class Rollup {
 
         this.hasPartialKey = Iterables.any(keys, RollupKey::isPartial);
         this.columnsWithJoins = RollupColumn.selectJoined(Iterables.concat(keys, measures));
-        this.signature = RollupColumn.computeSignature(keys, measures); this.bitOffsets = assignBits(keys);
+        this.signature = RollupColumn.computeSignature(keys, measures);
+        this.bitOffsets = assignBits(keys);
         this.groups = new Groups(dictionary.getKeys(), bitOffsets);
     }
 
@@ -81,7 +81,9 @@ final class Rollup {
     }
 
     /** Returns false only if the rollup lacks one of the columns with {@code columnSignature}. */
-    boolean mayContainColumns(long columnSignature) { return (columnSignature & ~signature) == 0; }
+    boolean mayContainColumns(long columnSignature) {
+        return (columnSignature & ~signature) == 0;
+    }
 
     Set<RollupColumn> getColumnsWithJoins() {
         return columnsWithJoins;
@@ -216,13 +218,15 @@ final class Rollup {
         }
 
         /** Returns each group's code of the key at {@code keyIndex}. */
-    char[] getCodes(int keyIndex) {
-        return columns.computeIfAbsent(keyIndex, _ -> {
-            char[] codes = new char[count];
-            for (int groupId = 0; groupId < count; groupId++) { codes[groupId] = (char) getCode(groupId, keyIndex); }
-            return codes;
-        });
-    }
+        char[] getCodes(int keyIndex) {
+            return columns.computeIfAbsent(keyIndex, _ -> {
+                char[] codes = new char[count];
+                for (int groupId = 0; groupId < count; groupId++) {
+                    codes[groupId] = (char) getCode(groupId, keyIndex);
+                }
+                return codes;
+            });
+        }
 
         /** Returns the groups by their code of the key at {@code keyIndex}. */
         Buckets indexGroups(int keyIndex) {

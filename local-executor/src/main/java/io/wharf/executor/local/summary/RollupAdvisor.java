@@ -1,9 +1,9 @@
 package io.wharf.executor.local.summary;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.math.LongMath;
@@ -145,15 +145,21 @@ final class RollupAdvisor {
      * Returns a rollup for {@code query}, those that the {@code missedQueries} lack, and up to twice as many others as the table
      * has, so that few scans cover all statements.
      */
-    List<Rollup> designRollups(RollupQuery query, Demand demand, List<RollupQuery> missedQueries, Set<Rollup> existing) {
-        RollupDesigner designer = new RollupDesigner(demand.hasFailed() ? List.of() : listRecurring(RollupKey.class), listRecurring(RollupMeasure.class), existing);
+    List<Rollup> designRollups(
+            RollupQuery query, Demand demand, List<RollupQuery> missedQueries, Set<Rollup> existing) {
+        RollupDesigner designer = new RollupDesigner(
+                demand.hasFailed() ? List.of() : listRecurring(RollupKey.class),
+                listRecurring(RollupMeasure.class),
+                existing);
         List<Rollup> rollups = Lists.newArrayList(designer.designRollup(query));
         for (RollupQuery missed : missedQueries) {
-            if (existing.size() + rollups.size() < MAX_ROLLUP_COUNT && !Iterables.any(Iterables.concat(existing, rollups), missed::canUse)) {
+            if (existing.size() + rollups.size() < MAX_ROLLUP_COUNT
+                    && !Iterables.any(Iterables.concat(existing, rollups), missed::canUse)) {
                 rollups.add(designer.designRollup(missed));
             }
         }
-        rollups.addAll(designer.coverCombinations(Math.min(2 * existing.size(), MAX_ROLLUP_COUNT / 2 - existing.size() - rollups.size())));
+        rollups.addAll(designer.coverCombinations(
+                Math.min(2 * existing.size(), MAX_ROLLUP_COUNT / 2 - existing.size() - rollups.size())));
         return rollups;
     }
 

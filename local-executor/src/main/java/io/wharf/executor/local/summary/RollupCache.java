@@ -79,8 +79,11 @@ final class RollupCache {
 
     boolean hasRollup(RollupPlan plan, Execution execution) {
         TableRollups table = tables.getIfPresent(createKey(plan.source(), execution));
-        try { return table != null && table.hasRollup(plan, execution); }
-        catch (WharfException failedConstant) { return false; }
+        try {
+            return table != null && table.hasRollup(plan, execution);
+        } catch (WharfException failedConstant) {
+            return false;
+        }
     }
 
     /** See {@link TableRollups#recordMiss}. */

@@ -1,12 +1,12 @@
 package io.wharf.executor.local.summary;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import io.wharf.sql.plan.Expression;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** An expression of one table row that rollups store. Instances are compared by identity. Thread-safe. */
 abstract sealed class RollupColumn permits RollupKey, RollupMeasure {
@@ -26,8 +26,8 @@ abstract sealed class RollupColumn permits RollupKey, RollupMeasure {
 
     private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
 
-private final long signatureBit = Long.rotateLeft(1, INSTANCE_COUNT.getAndIncrement());
-private final Definition definition;
+    private final long signatureBit = Long.rotateLeft(1, INSTANCE_COUNT.getAndIncrement());
+    private final Definition definition;
     private final long creationSeconds = SummaryCache.getClockSeconds();
     private volatile boolean failed;
 

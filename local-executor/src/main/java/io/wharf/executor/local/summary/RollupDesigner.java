@@ -1,14 +1,13 @@
 package io.wharf.executor.local.summary;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Chooses the keys of new rollups. A scan costs far more than one more rollup in it, and dashboards combine the same few keys in many
@@ -46,7 +45,9 @@ final class RollupDesigner {
         this.constantKeys = recurringKeys.stream()
                 .filter(key -> !key.isPartial() && key.getCodeCount() == 1)
                 .toList();
-        this.commonMeasures = recurringMeasures.stream().limit(RollupAdvisor.MAX_MEASURE_COUNT).toList();
+        this.commonMeasures = recurringMeasures.stream()
+                .limit(RollupAdvisor.MAX_MEASURE_COUNT)
+                .toList();
         for (int size = 1; size <= Math.min(MAX_COMBINATION_SIZE, candidates.size()); size++) {
             Sets.combinations(new LinkedHashSet<>(candidates), size).stream()
                     .filter(RollupDesigner::canCombine)
@@ -54,8 +55,9 @@ final class RollupDesigner {
                     .forEach(uncovered::add);
         }
         existing.stream()
-                .filter(rollup ->
-                        rollup.getMeasures().containsAll(commonMeasures) && !rollup.hasPartialKey() && servesSubsets(rollup))
+                .filter(rollup -> rollup.getMeasures().containsAll(commonMeasures)
+                        && !rollup.hasPartialKey()
+                        && servesSubsets(rollup))
                 .forEach(this::recordCoverage);
     }
 
@@ -75,13 +77,20 @@ final class RollupDesigner {
 
     /** Returns a rollup that has the columns of {@code query}. */
     Rollup designRollup(RollupQuery query) {
-        return extendKeys(query.keys(), Stream.concat(query.measures().stream(), commonMeasures.stream()).distinct().limit(RollupAdvisor.MAX_MEASURE_COUNT).toList());
+        return extendKeys(
+                query.keys(),
+                Stream.concat(query.measures().stream(), commonMeasures.stream())
+                        .distinct()
+                        .limit(RollupAdvisor.MAX_MEASURE_COUNT)
+                        .toList());
     }
 
     /** Returns up to {@code maxCount} rollups for the combinations of keys that none has yet. */
     List<Rollup> coverCombinations(int maxCount) {
         List<Rollup> rollups = new ArrayList<>();
-        while (rollups.size() < maxCount && !uncovered.isEmpty()) { rollups.add(extendKeys(uncovered.getFirst(), commonMeasures)); }
+        while (rollups.size() < maxCount && !uncovered.isEmpty()) {
+            rollups.add(extendKeys(uncovered.getFirst(), commonMeasures));
+        }
         return rollups;
     }
 

@@ -6,6 +6,7 @@ import io.wharf.executor.local.runtime.Execution;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LosslessCasts;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param filters the conditions on table rows, apart from the window
  * @param inputs the values of table rows that {@code deferredSteps} and the grouping read, under their {@code inputSymbols}
  * @param deferredSteps the joins, and the steps that depend on them. They run on groups instead of rows
- * @param measureIndexes for each call of {@code layout}, the index of its argument in {@code measures}, or -1 for {@code count(*)}
+ * @param measureIndexes for each call of {@code layout}, the index of its argument in {@code measures}, or -1 for {@code count(*)} and for a call whose argument is {@linkplain #createArgumentSymbol an input}
  */
 record RollupPlan(
         RollupSource source,
@@ -37,6 +38,13 @@ record RollupPlan(
      * @param test {@code condition} with {@link RollupQuery#createValueSymbol} in place of {@code operand}
      */
     record Filter(RowExpression condition, @Nullable RowExpression operand, Expression test) {}
+
+    /** Returns the input symbol of a call that depends only on the distinct values of its argument. No plan has a negative symbol id. */
+    static Symbol createArgumentSymbol(Plan.AggregateCall call) {
+        return new Symbol(
+                Integer.MIN_VALUE / 2 - call.symbol().id(),
+                call.arguments().getFirst().type());
+    }
 
     /** Returns the query for {@code execution}, or null if a column is unknown or has failed, or a dictionary lacks values that the query needs. */
     @Nullable

@@ -28,6 +28,9 @@ final class RollupPlanner {
     /** Inlining projections can multiply the size of an expression. */
     private static final int MAX_NODE_COUNT = 2000;
 
+    /** Their results depend only on the distinct values of the argument. */
+    private static final Set<String> IDEMPOTENT_FUNCTIONS = Set.of("min", "max", "bool_and", "bool_or", "every");
+
     private final Pipeline pipeline;
     private final RollupSource source;
     private final Set<Symbol> liveSymbols;
@@ -53,9 +56,7 @@ final class RollupPlanner {
      * the joined columns. The other groups by the join keys, so it has more groups, but no change of a joined table affects it.
      */
     static List<RollupPlan> compilePlans(SummaryShape shape, AggregateSummary.Layout layout, SummaryPlanner planner) {
-        if (!layout.calls().stream().allMatch(RollupMeasure::supportsCall)) {
-            return List.of();
-        }
+
         RollupSource source =
                 RollupSource.createSource(shape.pipeline().access().getScan(), shape.window(), planner);
         RollupPlanner inlining = new RollupPlanner(shape.pipeline(), source, planner.liveSymbols());
@@ -74,7 +75,18 @@ final class RollupPlanner {
                 splitter.addStep(step);
             }
         }
-        List<Symbol> inputSymbols = splitter.listInputs(layout.keys());
+        List<Plan.AggregateCall> valueCalls = layout.calls().stream()
+                .filter(call -> !RollupMeasure.supportsCall(call))
+                .toList();
+        if (!valueCalls.stream()
+                .allMatch(call -> call.distinct()
+                        || IDEMPOTENT_FUNCTIONS.contains(call.function().name()))) {
+            return null;
+        }
+        List<Symbol> inputSymbols = Stream.concat(
+                        splitter.listInputs(layout.keys()).stream(),
+                        valueCalls.stream().map(RollupPlan::createArgumentSymbol))
+                .toList();
         if (!layout.listCallInputs().stream().allMatch(splitter::isLocalSymbol)
                 || !inputSymbols.stream().allMatch(symbol -> Vectors.hasExactEquality(symbol.type()))) {
             return null;
@@ -93,8 +105,10 @@ final class RollupPlanner {
                 definitions.put(assignment.symbol(), definition);
             }
         }
-        List<Expression> arguments =
-                layout.calls().stream().map(this::getArgument).toList();
+        valueCalls.forEach(call -> definitions.put(RollupPlan.createArgumentSymbol(call), getArgument(call)));
+        List<Expression> arguments = layout.calls().stream()
+                .map(call -> RollupMeasure.supportsCall(call) ? getArgument(call) : Expressions.TRUE)
+                .toList();
         List<Expression> measures = arguments.stream()
                 .filter(argument -> !argument.equals(Expressions.TRUE))
                 .distinct()

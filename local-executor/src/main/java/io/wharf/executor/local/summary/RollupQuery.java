@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.summary.GroupAccumulator.CodeFilter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.wharf.data.SqlType;
@@ -13,8 +12,7 @@ import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
-import io.wharf.executor.local.vector.Buckets;
-import io.wharf.executor.local.vector.Encoding;
+import io.wharf.executor.local.summary.GroupAccumulator.CodeFilter;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Expression;
@@ -26,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +43,9 @@ record RollupQuery(
     private static final Symbol ORDINAL = new Symbol(-1, SqlType.BIGINT);
 
     /** Allows for the values that appear after a rollup was built. */
-private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
+    private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
 
-/** A condition on the {@linkplain #createValueSymbol value} of a key. It is evaluated on the key's dictionary. One thread uses it. */
+    /** A condition on the {@linkplain #createValueSymbol value} of a key. It is evaluated on the key's dictionary. One thread uses it. */
     static final class KeyTest {
         private final RollupKey key;
         private final Expression condition;
@@ -102,15 +101,19 @@ private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
         long groupCount = 1;
         for (int index = 0; index < codeCounts.length; index++) {
             int firstIndex = inputKeys.indexOf(inputKeys.get(index));
-            codeCounts[index] = firstIndex < index ? codeCounts[firstIndex] : Math.max(1, inputKeys.get(index).getCodeCount());
+            codeCounts[index] = firstIndex < index
+                    ? codeCounts[firstIndex]
+                    : Math.max(1, inputKeys.get(index).getCodeCount());
             strides[index] = firstIndex < index ? strides[firstIndex] : (int) groupCount;
             groupCount *= firstIndex < index ? 1 : codeCounts[index];
             if (groupCount > MAX_RESULT_GROUP_COUNT) {
-                throw FallbackException.createCostLimit("the keys of a query have more than " + MAX_RESULT_GROUP_COUNT + " combinations");
+                throw FallbackException.createCostLimit(
+                        "the keys of a query have more than " + MAX_RESULT_GROUP_COUNT + " combinations");
             }
         }
-        List<CodeFilter> filters = evaluateTests( execution);
-        GroupAccumulator accumulator = new GroupAccumulator(filters, inputKeys, strides, new GroupSums(measures.size(), (int) groupCount));
+        List<CodeFilter> filters = evaluateTests(execution);
+        GroupAccumulator accumulator =
+                new GroupAccumulator(filters, inputKeys, strides, new GroupSums(measures.size(), (int) groupCount));
         accumulator.addTotal(rows.rollup(), rows.sums(), measures);
         for (EncodedRows.Slice slice : rows.slices()) {
             accumulator.addSlice(slice, measures);
@@ -118,26 +121,26 @@ private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
         if (Iterables.any(keys, RollupColumn::hasFailed) || Iterables.any(measures, RollupColumn::hasFailed)) {
             throw new FallbackException("a column of a rollup has failed during the query");
         }
-        return finishGroups(accumulator.getSums(), (inputIndex, id) -> id / strides[inputIndex] % codeCounts[inputIndex], execution);
+        return finishGroups(
+                accumulator.getSums(),
+                (inputIndex, id) -> id / strides[inputIndex] % codeCounts[inputIndex],
+                execution);
     }
 
     /** Returns the most selective filter first. */
-    private List<CodeFilter> evaluateTests( Execution execution) {
+    private List<CodeFilter> evaluateTests(Execution execution) {
         List<CodeFilter> filters = new ArrayList<>(tests.size());
         for (KeyTest test : tests) {
             IntArrayList codes = test.findCodes(execution);
             byte[] flags = new byte[test.key.getCodeCount()];
 
             codes.forEach((int code) -> flags[code] = 1);
-            filters.add(new CodeFilter(test.key,  codes, flags));
+            filters.add(new CodeFilter(test.key, codes, flags));
         }
-        filters.sort(Comparator.comparingDouble(filter -> (double) filter.codes().size() / filter.flags().length));
+        filters.sort(
+                Comparator.comparingDouble(filter -> (double) filter.codes().size() / filter.flags().length));
         return filters;
     }
-
-    
-
-    
 
     private static int[] gatherIds(int[] ids, int[] indexes, int count) {
         int[] gathered = new int[count];
@@ -150,7 +153,9 @@ private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
     /** Runs the deferred steps on {@code sums}, which are grouped by the inputs. {@code getCode} maps an input's index and a group to a code. */
     private Rows finishGroups(GroupSums sums, IntBinaryOperator getCode, Execution execution) {
         List<Symbol> groupingKeys = plan.layout().keys();
-        boolean isFinal = plan.deferredSteps().isEmpty() && plan.inputSymbols().containsAll(groupingKeys);
+        boolean isFinal = plan.deferredSteps().isEmpty()
+                && plan.inputSymbols().containsAll(groupingKeys)
+                && groupingKeys.containsAll(plan.inputSymbols());
         int[] liveIds = isFinal && groupingKeys.isEmpty() ? new int[1] : sums.listLiveGroups();
         Rows inputs = new InputRows(this, getCode, liveIds);
         if (isFinal) {
@@ -166,9 +171,38 @@ private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
         }
         GroupSums totals = new GroupSums(measures.size(), table.getGroupCount());
         totals.addGroups(sums, Vectors.createIndexes(measures.size()), sourceIds, targetIds, sourceIds.length, 1);
-        return Rows.combineColumns(
+        Rows result = Rows.combineColumns(
                 Rows.of(groupingKeys, table.getKeys()),
                 new ResultRows(this, totals, Vectors.createIndexes(table.getGroupCount())));
+        for (int index = 0; index < plan.layout().calls().size(); index++) {
+            Plan.AggregateCall call = plan.layout().calls().get(index);
+            if (!RollupMeasure.supportsCall(call)) {
+                ColumnVector column = aggregateValues(
+                        index,
+                        joined.getColumn(RollupPlan.createArgumentSymbol(call)),
+                        targetIds,
+                        table.getGroupCount());
+                result = Rows.combineColumns(
+                        Rows.of(List.of(call.symbol()), new RowBatch(List.of(column), column.size())), result);
+            }
+        }
+        return result;
+    }
+
+    /** Computes the call at {@code callIndex} from the {@code values} that occur in each group. */
+    private ColumnVector aggregateValues(int callIndex, ColumnVector values, int[] groupIds, int groupCount) {
+        int[] indexes = IntStream.range(0, values.size())
+                .filter(index -> !values.isNull(index))
+                .toArray();
+        Measure measure = plan.layout().factories().get(callIndex).get();
+        measure.reserveGroups(groupCount);
+        measure.addValues(gatherIds(groupIds, indexes, indexes.length), values.gather(indexes, indexes.length));
+        VectorBuilder builder =
+                new VectorBuilder(plan.layout().calls().get(callIndex).symbol().type(), groupCount);
+        for (int groupId = 0; groupId < groupCount; groupId++) {
+            builder.appendValue(measure.getResult(groupId));
+        }
+        return builder.build();
     }
 
     /** The inputs of some groups, which are decoded on first use. */
@@ -240,7 +274,7 @@ private static final int MAX_RESULT_GROUP_COUNT = 4 * Rollup.MAX_GROUP_COUNT;
         protected @Nullable ColumnVector computeColumn(Symbol symbol) {
             List<Plan.AggregateCall> calls = query.plan.layout().calls();
             int callIndex = Iterables.indexOf(calls, call -> call.symbol().id() == symbol.id());
-            if (callIndex < 0) {
+            if (callIndex < 0 || !RollupMeasure.supportsCall(calls.get(callIndex))) {
                 return null;
             }
             int measureIndex = query.plan.measureIndexes().get(callIndex);

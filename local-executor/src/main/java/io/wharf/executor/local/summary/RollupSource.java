@@ -50,10 +50,29 @@ record RollupSource(Plan.TableScan scan, @Nullable Symbol windowSymbol, ColumnCa
 
     /** Returns the least start that a window which slides with the clock may have in a query that was delayed behind one with {@code start}. */
     long subtractMargin(long start) {
-        boolean isTimestamp = windowSymbol != null
+        return hasTimeWindow() ? LongMath.saturatedSubtract(start, MARGIN_MICROS) : start;
+    }
+
+    /** Returns whether the window column is a timestamp, and no delay of a query explains {@code distance}. */
+    boolean exceedsDelayMargin(double distance) {
+        return hasTimeWindow() && distance > MARGIN_MICROS;
+    }
+
+    boolean hasTimeWindow() {
+        return windowSymbol != null
                 && (windowSymbol.type().kind() == TypeKind.TIMESTAMP
                         || windowSymbol.type().kind() == TypeKind.TIMESTAMPTZ);
-        return isTimestamp ? LongMath.saturatedSubtract(start, MARGIN_MICROS) : start;
+    }
+
+    /** Returns whether the time since the {@code now()} of {@code execution} explains why its {@code window} is behind {@code latest}. */
+    boolean isDelayed(ValueRange window, ValueRange latest, Execution execution) {
+        long delayMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 1)
+                - execution.getContext().session().getTransactionStartMicros();
+        // Both bounds may move.
+        return hasTimeWindow()
+                && delayMicros < MARGIN_MICROS
+                && SlidingWindow.movesBackward(latest, window)
+                && window.measureDistance(latest) <= 2.0 * delayMicros;
     }
 
     TableSnapshot getTable(DatabaseSnapshot snapshot) {

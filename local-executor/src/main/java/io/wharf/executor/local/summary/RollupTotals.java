@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,17 +49,24 @@ final class RollupTotals {
     private final RollupSource source;
     private final Supplier<RowEncoder> encoders;
     private final long maxBufferBytes;
+    private final Function<DatabaseSnapshot, Execution> detachExecution;
     private final ChangeLog log;
     private final BoundaryRows boundaries;
     private final Set<SlidingWindow> windows = ConcurrentHashMap.newKeySet();
     private final Map<Rollup, List<WindowTotal>> totals = new ConcurrentHashMap<>();
 
-    RollupTotals(RollupSource source, Supplier<RowEncoder> encoders, long maxBufferBytes, DatabaseSnapshot snapshot) {
+    RollupTotals(
+            RollupSource source,
+            Supplier<RowEncoder> encoders,
+            long maxBufferBytes,
+            DatabaseSnapshot snapshot,
+            Function<DatabaseSnapshot, Execution> detachExecution) {
+        this.detachExecution = detachExecution;
         this.source = source;
         this.encoders = encoders;
         this.maxBufferBytes = maxBufferBytes;
         this.log = new ChangeLog(source, encoders, snapshot);
-        this.boundaries = new BoundaryRows(log, encoders, maxBufferBytes);
+        this.boundaries = new BoundaryRows(source, log, encoders, maxBufferBytes, detachExecution);
     }
 
     ChangeLog getLog() {
@@ -117,22 +126,32 @@ final class RollupTotals {
                 .orElse(null);
     }
 
-    /** Returns the most rows by which each bound of a total of {@code rowCount} rows moves without a scan of its own. */
-    long getMaxMoveCost(long rowCount) {
-        return Math.min(
-                maxBufferBytes / BUFFER_BYTES_PER_MOVED_ROW,
-                source.cache().getMinDirectCost() + rowCount / BOUNDARY_COST_DIVISOR);
+    /** Returns the most rows by which each bound of a total of {@code rowCount} rows moves over {@code distance} without a scan of its own. */
+    long getMaxMoveCost(long rowCount, double distance) {
+        long maxRowCount = maxBufferBytes / BUFFER_BYTES_PER_MOVED_ROW;
+        // A stall must not cause scans, which would prolong it.
+        return source.exceedsDelayMargin(distance) || !source.hasTimeWindow()
+                ? Math.min(maxRowCount, source.cache().getMinDirectCost() + rowCount / BOUNDARY_COST_DIVISOR)
+                : maxRowCount;
     }
 
     /** Returns the rows by which {@code window} differs from that of {@code state} as of {@code position}, or null if they are too many. */
-    private @Nullable List<EncodedRows.Slice> findMovedRows(Set<RollupColumn> joinedColumns,
+    private @Nullable List<EncodedRows.Slice> findMovedRows(
+            Set<RollupColumn> joinedColumns,
             WindowTotal.State state,
             ValueRange window,
             ChangeLog.Position position,
             @Nullable Execution execution) {
         List<EncodedRows.Slice> slices = new ArrayList<>();
         for (SlidingWindow.Move move : SlidingWindow.listMoves(state.window(), window)) {
-            if (!boundaries.collectRows(joinedColumns, move.range(), move.sign(), position, getMaxMoveCost(state.rowCount()), execution, slices)) {
+            if (!boundaries.collectRows(
+                    joinedColumns,
+                    move.range(),
+                    move.sign(),
+                    position,
+                    getMaxMoveCost(state.rowCount(), move.range().getLength()),
+                    execution,
+                    slices)) {
                 return null;
             }
         }
@@ -141,7 +160,8 @@ final class RollupTotals {
 
     /** Returns the rows of {@code window} as of {@code position}, or null if no total of {@code rollup} is near that window. */
     @Nullable
-    WindowRows findRows(Rollup rollup, RollupQuery query, ValueRange window, ChangeLog.Position position, Execution execution) {
+    WindowRows findRows(
+            Rollup rollup, RollupQuery query, ValueRange window, ChangeLog.Position position, Execution execution) {
         WindowTotal total = findClosest(rollup, window);
         if (total == null) {
             return null;
@@ -152,30 +172,32 @@ final class RollupTotals {
             return null;
         }
         long nodeCount = position.getNode().sequence - state.node().sequence;
-    boolean canMove = position.isAtNode() && nodeCount >= 0;
-    // The log before a new total has only the columns of the queries that waited for it.
-    Set<RollupColumn> joinedColumns = nodeCount >= 0 ? rollup.getColumnsWithJoins() : RollupColumn.selectJoined(Iterables.concat(query.keys(), query.measures()));
-    List<EncodedRows.Slice> slices = findMovedRows(joinedColumns, state, window, position, execution);
+        boolean canMove = position.isAtNode() && nodeCount >= 0 && !source.isDelayed(window, state.window(), execution);
+        // The log before a new total has only the columns of the queries that waited for it.
+        Set<RollupColumn> joinedColumns = nodeCount >= 0
+                ? rollup.getColumnsWithJoins()
+                : RollupColumn.selectJoined(Iterables.concat(query.keys(), query.measures()));
+        List<EncodedRows.Slice> slices = findMovedRows(joinedColumns, state, window, position, execution);
         if (slices == null) {
             total.recordUnreachable(distance);
             return null;
         }
-        boolean isJump = EncodedRows.Slice.sumCosts(slices) > source.cache().getMinDirectCost();
+        boolean isJump = source.exceedsDelayMargin(distance)
+                || EncodedRows.Slice.sumCosts(slices) > source.cache().getMinDirectCost();
         position.collectChanges(joinedColumns, state.node(), state.window(), 1, slices);
-        
-        if (!isJump) {
-            total.getWindow().advanceTo(window);
+
+        SlidingWindow target = isJump && canMove ? chooseWindow(total, window) : total.getWindow();
+        if (!isJump || canMove) {
+            target.advanceTo(window);
         }
-        if (!total.recordQuery(EncodedRows.Slice.sumCosts(slices) + Math.abs(nodeCount), canMove)
-                && !(isJump && canMove)) {
+        boolean repaysMove = total.recordQuery(EncodedRows.Slice.sumCosts(slices) + Math.abs(nodeCount), canMove);
+        if (target.equals(total.getWindow()) ? !repaysMove : !hasCapacity(rollup)) {
             return new WindowRows(rollup, state.sums(), slices);
         }
         WindowTotal.State moved = state.applySlices(rollup, slices, window, position.getNode());
-        SlidingWindow target = isJump ? chooseWindow(total, window) : total.getWindow();
-        target.advanceTo(window);
         if (target.equals(total.getWindow())) {
             total.setState(moved);
-        } else if (hasCapacity(rollup)) {
+        } else {
             addTotal(new WindowTotal(rollup, target, moved));
         }
         return new WindowRows(rollup, moved.sums(), List.of());
@@ -230,6 +252,7 @@ final class RollupTotals {
     }
 
     private void removeTotal(WindowTotal total) {
+
         totals.computeIfPresent(total.getRollup(), (_, known) -> {
             List<WindowTotal> remaining =
                     known.stream().filter(other -> !other.equals(total)).toList();
@@ -244,6 +267,7 @@ final class RollupTotals {
         Map<SlidingWindow, SlidingWindow.Slide> slides = new HashMap<>(Maps.toMap(
                 Set.copyOf(Lists.transform(listTotals(), WindowTotal::getWindow)), SlidingWindow::takeSlide));
         mergeWindows(slides);
+
         windows.retainAll(slides.keySet());
         windows.addAll(slides.keySet());
         ChangeLog.Version head = log.getHead();
@@ -307,7 +331,8 @@ final class RollupTotals {
             WindowTotal total, ValueRange window, ChangeLog.Version version, @Nullable Execution execution) {
         Rollup rollup = total.getRollup();
         WindowTotal.State state = total.getState();
-        Set<RollupColumn> joinedColumns = rollup.getColumnsWithJoins(); ChangeLog.Position position = version.getPosition(joinedColumns);
+        Set<RollupColumn> joinedColumns = rollup.getColumnsWithJoins();
+        ChangeLog.Position position = version.getPosition(joinedColumns);
         List<EncodedRows.Slice> movedRows;
         try {
             movedRows = findMovedRows(joinedColumns, state, window, position, execution);
@@ -343,17 +368,16 @@ final class RollupTotals {
     /** Returns the totals for the distant snapshot of {@code execution}. There are none if scans would cost less than the difference. */
     RollupTotals forkTotals(Execution execution) {
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
-        RollupTotals fork = new RollupTotals(source, encoders, maxBufferBytes, snapshot);
+        RollupTotals fork = new RollupTotals(source, encoders, maxBufferBytes, snapshot, detachExecution);
         ChangeLog.Version head = log.getHead();
         RowEncoder encoder = encoders.get();
-        Map<WindowTotal, WindowTotal.State> states = new ConcurrentHashMap<>();
+        Map<WindowTotal, WindowTotal.State> states = new HashMap<>();
+        Map<SlidingWindow, ValueRange> ranges = new HashMap<>();
         for (WindowTotal total : listTotals()) {
-            WindowTotal.State state = tryMoveTotal(total, total.getState().window(), head, execution);
+            WindowTotal.State state = tryMoveTotal(
+                    total, ranges.computeIfAbsent(total.getWindow(), SlidingWindow::getRange), head, execution);
             if (state != null && state.window().start() >= encoder.getMinValue()) {
-                states.put(
-                        total,
-                        new WindowTotal.State(
-                                state.window(), state.node(), state.sums().createCopy(0), state.rowCount()));
+                states.put(total, state);
             }
         }
         long scanCost =
@@ -362,29 +386,20 @@ final class RollupTotals {
             return fork;
         }
         TableDifference difference = TableDifference.findDifference(head.table(), source.getTable(snapshot));
-        Set<RollupColumn> joinedColumns = DifferenceReader.readDifference(
-                encoder, head.snapshot(), difference, execution, (rows, sign) -> addToStates(rows, sign, states));
-        states.keySet().removeIf(total -> !RollupColumn.containsColumns(joinedColumns, total.getRollup().getColumnsWithJoins()));
-        states.forEach((total, state) -> fork.addTotal(total.forkTotal(new WindowTotal.State(
-                state.window(),
-                fork.log.getHead().node(),
-                state.sums(),
-                state.sums().countRows()))));
-        return fork;
-    }
-
-    /** Modifies the sums of {@code states} in place, and removes those for which {@code rows} lack a column. Thread-safe. */
-    private static void addToStates(EncodedRows rows, int sign, Map<WindowTotal, WindowTotal.State> states) {
+        RangeSums changes = new RangeSums(
+                Collections2.transform(states.keySet(), WindowTotal::getRollup),
+                Collections2.transform(states.values(), WindowTotal.State::window));
+        Set<RollupColumn> joinedColumns =
+                DifferenceReader.readDifference(encoder, head.snapshot(), difference, execution, changes::addRows);
         states.forEach((total, state) -> {
-            List<EncodedRows.Slice> slices = new ArrayList<>(1);
-            rows.collectSlice(state.window(), sign, slices);
-            try {
-                synchronized (state.sums()) {
-                    slices.forEach(slice -> total.getRollup().addSlice(slice, state.sums()));
-                }
-            } catch (FallbackException e) {
-                states.remove(total);
+            GroupSums sums = changes.tryAddWindow(total.getRollup(), state.window(), state.sums());
+            if (sums != null
+                    && RollupColumn.containsColumns(
+                            joinedColumns, total.getRollup().getColumnsWithJoins())) {
+                fork.addTotal(total.forkTotal(
+                        new WindowTotal.State(state.window(), fork.log.getHead().node(), sums, sums.countRows())));
             }
         });
+        return fork;
     }
 }

@@ -1,10 +1,10 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.operator.AggregateOperator;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.TopRowSource;
+import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
@@ -20,12 +20,16 @@ import java.util.function.Supplier;
  * @param liveSymbols the symbols whose values the query needs
  * @param rollupPlans receives the plans of each compiled aggregate that has some
  */
-public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols, List<RollupPlan> rollupPlans) {
-    public SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols) { this(cache, columns, liveSymbols, new ArrayList<>(0)); }
+public record SummaryPlanner(
+        SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols, List<RollupPlan> rollupPlans) {
+    public SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol> liveSymbols) {
+        this(cache, columns, liveSymbols, new ArrayList<>(0));
+    }
 
     /** Returns whether a rollup has the columns of one of the compiled aggregates. */
-    public boolean hasRollup(Execution execution) { return rollupPlans.stream().anyMatch(plan -> cache.getRollups().hasRollup(plan, execution)); }
-
+    public boolean hasRollup(Execution execution) {
+        return rollupPlans.stream().anyMatch(plan -> cache.getRollups().hasRollup(plan, execution));
+    }
 
     /** Returns an operator for {@code plan} that runs {@code scan}, which aggregates {@code input}, until a summary is worthwhile. */
     public Operator compileAggregate(Plan.Aggregate plan, Operator input, AggregateOperator scan) {
@@ -43,13 +47,18 @@ public record SummaryPlanner(SummaryCache cache, ColumnCache columns, Set<Symbol
         AggregateSummary.Layout layout =
                 new AggregateSummary.Layout(plan.keys(), plan.calls(), factories, SummarizedAggregate.MAX_GROUP_COUNT);
         SummaryShape shape = SummaryShape.findShape(pipeline, layout, this);
-        if (shape == null) { return scan; } List<RollupPlan> plans = RollupPlanner.compilePlans(shape, layout, this); rollupPlans.addAll(plans); return new SummarizedAggregate(
-                        cache,
-                        shape.cacheJoins(layout),
-                        layout,
-                        plans,
-                        PartialAggregation.splitPipeline(pipeline, layout, this),
-                        scan);
+        if (shape == null) {
+            return scan;
+        }
+        List<RollupPlan> plans = RollupPlanner.compilePlans(shape, layout, this);
+        rollupPlans.addAll(plans);
+        return new SummarizedAggregate(
+                cache,
+                shape.cacheJoins(layout),
+                layout,
+                plans,
+                PartialAggregation.splitPipeline(pipeline, layout, this),
+                scan);
     }
 
     /** Like {@link #compileAggregate} for the first rows of {@code pipeline}, which is the unsorted input of {@code plan}. */

@@ -1,12 +1,9 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.common.admission.ReadAdmission;
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
+import io.wharf.common.admission.ReadAdmission;
 import io.wharf.data.SessionContext;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.local.runtime.Execution;
@@ -20,12 +17,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rollups of one table, window column and time zone. It finds the totals for a query's snapshot, and builds missing ones. Thread-safe. */
@@ -57,7 +57,8 @@ final class TableRollups {
     private final long capacityBytes;
     private final RollupAdvisor advisor;
     private final AtomicReference<RowEncoder> encoder;
-    private final ReadAdmission buildAdmission = new ReadAdmission("the scans that build rollups"); private final WorkLock buildLock = new WorkLock();
+    private final ReadAdmission buildAdmission = new ReadAdmission("the scans that build rollups");
+    private final WorkLock buildLock = new WorkLock();
     private final WorkLock forkLock = new WorkLock();
 
     /** The latest query of each demand that no rollup has had the columns for. The next scan for a new rollup serves all of them. */
@@ -145,7 +146,8 @@ final class TableRollups {
     private static List<Rollup> listRollups(RollupQuery query, RollupTotals totals) {
         List<Rollup> rollups = new ArrayList<>();
         long signature = RollupColumn.computeSignature(query.keys(), query.measures());
-for (Rollup rollup : totals.getRollups()) { if (rollup.mayContainColumns(signature) && query.canUse(rollup)) {
+        for (Rollup rollup : totals.getRollups()) {
+            if (rollup.mayContainColumns(signature) && query.canUse(rollup)) {
                 rollups.add(
                         !rollups.isEmpty()
                                         && rollup.getGroupCount()
@@ -176,7 +178,8 @@ for (Rollup rollup : totals.getRollups()) { if (rollup.mayContainColumns(signatu
     private static @Nullable Rows readTotals(
             RollupQuery query, ValueRange window, Location location, Execution execution) {
         for (Rollup rollup : listRollups(query, location.totals)) {
-            RollupTotals.WindowRows rows = location.totals.findRows(rollup, query, window, location.position, execution);
+            RollupTotals.WindowRows rows =
+                    location.totals.findRows(rollup, query, window, location.position, execution);
             if (rows != null) {
                 return query.computeResult(rows, execution);
             }
@@ -202,25 +205,30 @@ for (Rollup rollup : totals.getRollups()) { if (rollup.mayContainColumns(signatu
             return null;
         }
         long rowCount = request.shape().estimateRowCount(cost);
-        boolean waits = !Iterables.any(query.keys(), RollupKey::isPartial) ||
-                rowCount >= (long) MIN_WAITING_COST_FACTOR * source.cache().getMinDirectCost();
+        boolean waits = !Iterables.any(query.keys(), RollupKey::isPartial)
+                || rowCount >= (long) MIN_WAITING_COST_FACTOR * source.cache().getMinDirectCost();
         RollupAdvisor.Demand demand =
                 advisor.recordMiss(query, waits ? rowCount : rowCount / BACKGROUND_CREDIT_DIVISOR);
-        if (demand != null && !demand.hasFailed() && !hasRollup(query)) { missedQueries.put(demand, query); }
-if (demand == null || !demand.mayBuild()) {
+        if (demand != null && !demand.hasFailed() && !hasRollup(query)) {
+            missedQueries.put(demand, query);
+        }
+        if (demand == null || !demand.mayBuild()) {
             return null;
         }
-        
-if (!waits) {
+
+        if (!waits) {
             if (buildLock.tryAcquire() == null) {
                 var _ = startBuild(query, demand, window, false, request.getSnapshot());
             }
             return null;
         }
-        return buildAdmission.callRead(() -> awaitResult(query, demand, request)); }
+        return buildAdmission.callRead(() -> awaitResult(query, demand, request));
+    }
 
     private @Nullable Rows awaitResult(RollupQuery query, RollupAdvisor.Demand demand, SummaryRequest request) {
-    Execution execution = request.execution(); ValueRange window = request.window(); long startNanos = System.nanoTime();
+        Execution execution = request.execution();
+        ValueRange window = request.window();
+        long startNanos = System.nanoTime();
         // A query that waits needs these columns in the log from its own snapshot.
         extendEncoder(query.keys(), query.measures(), window);
         addFirstBranch(request.getSnapshot());
@@ -268,15 +276,7 @@ if (!waits) {
 
     /** Runs {@code work} on a platform thread, and then releases {@code lock}. */
     private CompletableFuture<Void> runWithLock(WorkLock lock, Runnable work) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        work.run();
-                    } finally {
-                        lock.releaseLock();
-                    }
-                },
-                source.cache().getQueueThreads());
+        return lock.runAndRelease(work, source.cache().getQueueThreads());
     }
 
     private boolean buildTotal(
@@ -319,7 +319,9 @@ if (!waits) {
     }
 
     private List<RollupQuery> takeMissedQueries() {
-        return missedQueries.keySet().stream().flatMap(demand -> Stream.ofNullable(missedQueries.remove(demand))).toList();
+        return missedQueries.keySet().stream()
+                .flatMap(demand -> Stream.ofNullable(missedQueries.remove(demand)))
+                .toList();
     }
 
     private void extendEncoder(List<RollupKey> keys, List<RollupMeasure> measures, ValueRange window) {
@@ -328,7 +330,8 @@ if (!waits) {
 
     private synchronized void addFirstBranch(DatabaseSnapshot snapshot) {
         if (branches.isEmpty()) {
-            addBranch(new RollupTotals(source, this::getEncoder, capacityBytes / BUFFER_SIZE_DIVISOR, snapshot));
+            addBranch(new RollupTotals(
+                    source, this::getEncoder, capacityBytes / BUFFER_SIZE_DIVISOR, snapshot, this::createExecution));
         }
     }
 
@@ -455,7 +458,8 @@ if (!waits) {
                     total.getRollup().getMeasures(),
                     source.subtractMargin(total.getState().window().start()));
         }
-        encoder.set(required); missedQueries.clear();
+        encoder.set(required);
+        missedQueries.clear();
         advisor.retainColumns(Lists.transform(totals, WindowTotal::getRollup));
     }
 }

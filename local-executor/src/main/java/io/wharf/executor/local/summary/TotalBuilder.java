@@ -53,7 +53,7 @@ final class TotalBuilder {
         ValueRange known = closest.getRange();
         long moveCost = estimateCost(SlidingWindow.listMoves(known, range));
         long rowCount = estimateCost(range);
-        return moveCost <= totals.getMaxMoveCost(rowCount)
+        return moveCost <= totals.getMaxMoveCost(rowCount, range.measureDistance(known))
                         || (moveCost <= rowCount / SLIDE_DIVISOR && !SlidingWindow.movesBackward(known, range))
                 ? closest
                 : new SlidingWindow(range, isDelayed && moveCost <= rowCount / SLIDE_DIVISOR);

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,19 @@ final class WorkLock {
             awaitCompletion(pending.copy(), cancellation);
         }
         return pending == null;
+    }
+
+    /** Runs {@code work} on {@code executor}, and then releases the lock, which the caller holds. */
+    CompletableFuture<Void> runAndRelease(Runnable work, Executor executor) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        work.run();
+                    } finally {
+                        releaseLock();
+                    }
+                },
+                executor);
     }
 
     void releaseLock() {

@@ -53,7 +53,10 @@ class RollupHistoryTest {
             "count(*) FILTER (WHERE flag)",
             "sum(100 / quantity) FILTER (WHERE quantity > 0)",
             "sum(CASE WHEN status = 'open' THEN price ELSE 0 END)",
-            "sum(c.tier * quantity)");
+            "sum(c.tier * quantity)",
+            "count(DISTINCT status)",
+            "sum(DISTINCT quantity % 5) FILTER (WHERE flag)",
+            "max(status), min(c.tier), bool_or(price > 10)");
 
     private static final List<String> FILTERS = List.of(
             "status = 'open'",
