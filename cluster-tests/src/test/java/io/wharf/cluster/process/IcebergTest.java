@@ -4,6 +4,7 @@ import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.Programs;
@@ -189,6 +190,28 @@ CREATE TABLE typed (id int PRIMARY KEY, a smallint, b bigint, c real, d float8, 
                 .isEqualTo(
                         "0.5|0.25|false|2020-01-02|2020-01-01 00:00:01|2019-12-31 22:00:00|ab|{1, 2, 3000000}|c4ca4238-a0b9-2382-0dcc-509a6f75849b|01FF|{\"k\": 1}|[1, null];"
                                 + "1.0|0.5|true|2020-01-03|2020-01-01 00:00:02|2019-12-31 22:00:00|ab|{1, 2, 3000000}|c81e728d-9d4c-2f63-6f06-7f89cc14862c|01FF|{\"k\": 1}|[2, null]");
+    }
+
+    @Test
+    void readsAddressesAndRangesAsText() throws Exception {
+        executeAll(
+                "CREATE TABLE encoded AS SELECT n AS id, inet '10.0.0.1/8' AS address, int4range(n, n + 5) AS ports FROM generate_series(1, 20000) n",
+                "INSERT INTO encoded VALUES (0, '::1', 'empty')",
+                "ALTER TABLE encoded ENABLE ICEBERG");
+        awaitSameRows("SELECT * FROM encoded WHERE id < 3 ORDER BY id");
+    }
+
+    @Test
+    void offersNoPartitionAsAnEmptyTable() throws Exception {
+        executeAll(
+                "CREATE TABLE visits (id int) PARTITION BY LIST (id)",
+                "CREATE TABLE old_visits AS SELECT 1 AS id",
+                "ALTER TABLE visits ENABLE ICEBERG",
+                "ALTER TABLE old_visits ENABLE ICEBERG",
+                "ALTER TABLE visits ATTACH PARTITION old_visits DEFAULT");
+        awaitSameRows("SELECT * FROM visits");
+        assertThatThrownBy(() -> executeAll("ALTER TABLE old_visits ENABLE ICEBERG")).hasMessageContaining("publishing a partition");
+        assertThat(querySpark("SHOW TABLES")).contains("visits").doesNotContain("old_visits");
     }
 
     @Test

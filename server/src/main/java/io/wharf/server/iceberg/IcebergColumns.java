@@ -73,7 +73,7 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
     String computeFingerprint() {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         columns.forEach(column -> hasher.putInt(column.id())
-                .putUnencodedChars(column.type() + "\0" + Objects.requireNonNullElse(column.missingValueText(), "\0")));
+                .putUnencodedChars(column.type() + "\0" + getCopyType(column.type()) + "\0" + Objects.requireNonNullElse(column.missingValueText(), "\0")));
         return hasher.hash().toString();
     }
 
@@ -158,9 +158,10 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
         return Objects.requireNonNullElse(type.elementType(), type);
     }
 
-    /** No decimal holds all values of an unconstrained numeric, and Spark cannot open a file that has a time column, so both become text. */
+    /** No decimal holds all values of an unconstrained numeric, Spark cannot open a file that has a time column, and only Wharf can decode addresses and ranges, so these become text. */
     private static SqlType getCopyType(SqlType type) {
-        if (!getScalarType(type).equals(SqlType.NUMERIC) && getScalarType(type).kind() != TypeKind.TIME) {
+        SqlType scalarType = getScalarType(type);
+        if (!scalarType.equals(SqlType.NUMERIC) && scalarType.kind() != TypeKind.TIME && !scalarType.kind().isEncoded()) {
             return type;
         }
         return type.elementType() == null ? SqlType.TEXT : SqlType.createArray(SqlType.TEXT);

@@ -15,6 +15,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
 import io.wharf.server.node.MonitoringServer;
@@ -147,6 +148,8 @@ public final class RestCatalog {
             SchemaCatalog catalog = snapshot.getState().getCatalog();
             publications.forEach((tableId, publication) -> catalog.findRelation(tableId)
                     .filter(table -> publication.enabled()
+ // ATTACH PARTITION moves the rows of a published table to its parent.
+ && !(table instanceof TableDefinition definition && definition.isPartition())
                             && user.hasPrivilege(securable.getSchema(catalog, table.schemaName()), Privilege.USAGE)
                             && user.canReadAllRows(securable.getRelation(catalog, table)))
                     .ifPresent(table -> tables.put(table, publication)));
