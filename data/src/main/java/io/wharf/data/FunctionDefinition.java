@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  *
  * @param parameters an unnamed one has an empty name
  * @param results the columns of RETURNS TABLE, or else one without a name
- * @param searchPath the permanent schemas of the creator's search path
+ * @param searchPath the permanent schemas of SET search_path, or else of the creator's search path
  */
 public record FunctionDefinition(
         long id,
@@ -33,7 +33,7 @@ public record FunctionDefinition(
         STABLE,
         PARALLEL_SAFE,
         PARALLEL_RESTRICTED,
-        /** The body was written with RETURN or BEGIN ATOMIC. */
+        /** Each call uses {@code searchPath}, because the function was written with RETURN, BEGIN ATOMIC or SET search_path. */
         STANDARD_BODY
     }
 

@@ -143,6 +143,44 @@ class DumpTest {
     }
 
     @Test
+    void partitionsOfATableWithASerialColumnAreAttached() {
+        assertRestoredAnswer("""
+    CREATE TABLE visits (id serial, site int) PARTITION BY LIST (site);
+    CREATE TABLE all_visits PARTITION OF visits DEFAULT;
+    INSERT INTO visits (site) VALUES (7)""", "INSERT INTO visits (site) VALUES (8); SELECT count(DISTINCT id) FROM visits", "2");
+    }
+
+    @Test
+    void functionWithAStandardBodyKeepsItsSearchPath() {
+        assertRestoredAnswer("""
+    CREATE SCHEMA "East, West";
+    CREATE TABLE "East, West".rates AS SELECT 1 AS rate;
+    CREATE TABLE public.rates AS SELECT 2 AS rate;
+    SET search_path = "East, West", public;
+    CREATE FUNCTION public.read_rate() RETURNS int STABLE RETURN (SELECT rate FROM rates);
+    CREATE FUNCTION public.read_public_rate() RETURNS int LANGUAGE sql SET search_path = '' AS 'TABLE public.rates'""", "SELECT read_rate(), read_public_rate()", "1|2");
+    }
+
+    @Test
+    void viewRestoresBeforeTheTablesOfItsFunctions() {
+        assertRestoredAnswer("""
+    CREATE TABLE rates AS SELECT 3 AS rate;
+    CREATE FUNCTION read_rate() RETURNS int STABLE RETURN (SELECT rate FROM rates);
+    CREATE FUNCTION list_rates() RETURNS TABLE (rate int) LANGUAGE sql STABLE AS 'TABLE public.rates';
+    CREATE VIEW all_rates AS SELECT * FROM list_rates();
+    CREATE MATERIALIZED VIEW cached_rates AS SELECT rate, read_rate() FROM all_rates""", "TABLE cached_rates", "3|3");
+    }
+
+    /** Runs {@code definitionSql} in Wharf, and {@code querySql} in a restore of its dump on each server. */
+    private static void assertRestoredAnswer(String definitionSql, String querySql, String expectedRow) {
+        Target source = wharfSource.createDatabase();
+        source.runClient("psql", "-Xc", definitionSql);
+        for (Target server : List.of(wharfSource, postgresSource)) {
+            assertThat(copyDatabase(source, server, "plain", "").runClient("psql", "-XAtqc", querySql)).isEqualTo(expectedRow + "\n");
+        }
+    }
+
+    @Test
     @KnownIssue(failurePattern = "all_visits_pkey.* does not exist")
     void keyOfAPartitionCanBeDroppedAsACleaningRestoreDoes() {
         wharfSource.createDatabase().runClient("psql", "-Xc", """

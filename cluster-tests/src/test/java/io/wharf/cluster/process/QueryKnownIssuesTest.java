@@ -57,6 +57,15 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "caller zone")
+    void literalOfAStandardFunctionBodyKeepsTheCreatorsTimeZone() throws SQLException {
+        cluster.executeSql("ingest-0", """
+            SET timezone = 'Asia/Kathmandu';
+            CREATE FUNCTION get_cutoff() RETURNS timestamptz IMMUTABLE RETURN timestamptz '2020-01-01'""");
+        assertThat(queryValue("SELECT CASE get_cutoff() WHEN '2020-01-01 00:00+05:45' THEN 'creator zone' ELSE 'caller zone' END")).isEqualTo("creator zone");
+    }
+
+    @Test
     void inequalityGuardsKeyOfExists() throws SQLException {
         assertThat(queryValue("""
                 SELECT count(*) FROM (VALUES (1), (2147483647)) a(x) WHERE EXISTS (SELECT FROM generate_series(4, 5) y WHERE x < y AND x * 2 < y)""")).isEqualTo("1");

@@ -27,7 +27,8 @@ public sealed interface ObjectSyntax {
             List<Parameter> parameters,
             List<Parameter> results,
             Set<FunctionDefinition.Attribute> attributes,
-            String bodySql)
+            String bodySql,
+ @Nullable List<String> searchPath)
             implements ObjectSyntax {}
 
     /** {@code neighbor} is null for the end of the list. */

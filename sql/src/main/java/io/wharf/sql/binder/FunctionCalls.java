@@ -183,7 +183,7 @@ final class FunctionCalls {
     }
 
     private Expression bindValue(FunctionDefinition function, List<Expression> arguments) {
-        BoundQuery body = bindBody(context, function, arguments);
+        BoundQuery body = bindCalledBody(function, arguments);
         Expression value = body.input().equals(FromBinder.SINGLE_ROW)
                 ? body.outputs().getFirst()
                 : new Expression.ScalarSubquery(
@@ -224,10 +224,23 @@ final class FunctionCalls {
         } else if (arguments.stream().anyMatch(FunctionCalls::isVolatile)) {
             throw createVolatilityError(match.function());
         }
-        Plan rows = bindBody(context, match.function(), arguments).toPlan(context);
+        Plan rows = bindCalledBody(match.function(), arguments).toPlan(context);
         return findNullTest(match.function(), arguments)
                 .<Plan>map(test -> new Plan.Filter(rows, new Expression.Not(test)))
                 .orElse(rows);
+    }
+
+    /** A dump may create a view before the tables that its functions read. The stored view needs only the result types of a call. */
+    private BoundQuery bindCalledBody(FunctionDefinition function, List<Expression> arguments) {
+        try {
+            return bindBody(context, function, arguments);
+        } catch (WharfException error) {
+            if (!context.isDefinitionOnly() || error.getSqlState() != SqlState.UNDEFINED_TABLE) {
+                throw error;
+            }
+            return new BoundQuery(FromBinder.SINGLE_ROW, function.results().stream().map(ColumnDefinition::name).toList(),
+                function.results().stream().<Expression>map(result -> Coercions.createNull(result.type())).toList());
+        }
     }
 
     /** Binds the query of {@code function}, with the caller's privileges. */

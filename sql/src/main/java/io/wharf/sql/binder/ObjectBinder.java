@@ -352,7 +352,7 @@ final class ObjectBinder {
                 defineParameters(create.results()),
                 create.attributes(),
                 create.bodySql(),
-                listBodySchemas(schemaName),
+                create.searchPath() == null ? listBodySchemas(schemaName) : create.searchPath().stream().filter(schema -> !schema.isEmpty() && !schema.equals("pg_temp") && !SystemCatalog.isTemporarySchema(schema)).toList(),
                 replaced == null ? Map.of() : replaced.comments());
         validateBody(function);
         if (replaced == null) {

@@ -140,9 +140,14 @@ final class PartitionChanges {
 
     /** Throws 0A000 if {@code partition}, which has the columns of {@code parent}, has a constraint or default that the parent lacks. */
     static void checkImplied(TableDefinition partition, TableDefinition parent) {
+        List<Object> parentRules = new ArrayList<>(describeRules(parent));
+        // pg_dump writes DEFAULT NULL for a serial column in a partition, whose generator only the parent has.
+        parent.columns().stream()
+                .filter(column -> !hasDefaultWithoutSequence(column))
+                .forEach(column -> parentRules.add(List.of(column.name(), "NULL")));
         if (!partition.foreignKeys().isEmpty()
                 || !partition.identities().isEmpty()
-                || !describeRules(parent).containsAll(describeRules(partition))) {
+                || !parentRules.containsAll(describeRules(partition))) {
             throw WharfException.createUnsupported("a constraint or default of a partition that its table lacks");
         }
     }
@@ -163,10 +168,13 @@ final class PartitionChanges {
                         table.columns().stream()
                                 // A dump sets the default of a serial column of the parent after it has attached the
                                 // partitions.
-                                .filter(column -> column.defaultSql() != null
-                                        && SequenceReferences.listIds(column).isEmpty())
+                                .filter(PartitionChanges::hasDefaultWithoutSequence)
                                 .map(column -> Arrays.asList(column.name(), column.defaultSql())))
                 .toList();
+    }
+
+    private static boolean hasDefaultWithoutSequence(ColumnDefinition column) {
+        return column.defaultSql() != null && SequenceReferences.listIds(column).isEmpty();
     }
 
     private static Stream<IndexDefinition> streamUniqueKeys(TableDefinition table) {

@@ -19,6 +19,7 @@ final class FunctionParser {
     private final QueryParser queries;
     private final Set<Attribute> attributes = EnumSet.noneOf(Attribute.class);
     private @Nullable String bodySql;
+    private @Nullable List<String> searchPath;
 
     FunctionParser(TokenStream tokens, QueryParser queries) {
         this.tokens = tokens;
@@ -43,7 +44,7 @@ final class FunctionParser {
         if (bodySql == null) {
             throw new WharfException(SqlState.INVALID_FUNCTION_DEFINITION, "no function body specified");
         }
-        return new ObjectSyntax.CreateFunction(name, orReplace, parameters, results, Set.copyOf(attributes), bodySql);
+        return new ObjectSyntax.CreateFunction(name, orReplace, parameters, results, Set.copyOf(attributes), bodySql, searchPath);
     }
 
     List<ObjectSyntax.Parameter> parseParameters() {
@@ -87,6 +88,15 @@ final class FunctionParser {
             bodySql = tokens.accept("return") ? "SELECT " + parseExpression().sql() : parseQueryText();
             if (!tokens.accept(";", "end")) {
                 throw tokens.createUnsupported("a function with several statements");
+            }
+        } else if (tokens.accept("set", "search_path", "to") || tokens.accept("set", "search_path", "=")) {
+            attributes.add(Attribute.STANDARD_BODY);
+            searchPath = tokens.parseList(() -> {
+                tokens.rejectFeature("SET search_path TO DEFAULT in a function", "default");
+                return tokens.parseOptionValue();
+            });
+            if (searchPath.contains("$user")) {
+                throw tokens.createUnsupported("\"$user\" in the search path of a function");
             }
         } else if (tokens.accept("immutable")) {
             attributes.add(Attribute.IMMUTABLE);
