@@ -33,7 +33,8 @@ class SearchPathAccessTest extends AccessTestBase {
 
     @Test
     void searchPathOfAFunctionGrantsNoUsage() {
-        first.execute("CREATE FUNCTION read_source() RETURNS text LANGUAGE sql SET search_path = private, pg_temp AS 'SELECT source FROM rates'");
+        first.execute(
+                "CREATE FUNCTION read_source() RETURNS text LANGUAGE sql SET search_path = private, pg_temp AS 'SELECT source FROM rates'");
         first.expectError("SELECT read_source()", "42501");
         assertThat(local.queryValue("SELECT read_source()")).isEqualTo("private");
     }

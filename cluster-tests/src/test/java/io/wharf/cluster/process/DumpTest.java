@@ -176,7 +176,8 @@ class DumpTest {
         Target source = wharfSource.createDatabase();
         source.runClient("psql", "-Xc", definitionSql);
         for (Target server : List.of(wharfSource, postgresSource)) {
-            assertThat(copyDatabase(source, server, "plain", "").runClient("psql", "-XAtqc", querySql)).isEqualTo(expectedRow + "\n");
+            assertThat(copyDatabase(source, server, "plain", "").runClient("psql", "-XAtqc", querySql))
+                    .isEqualTo(expectedRow + "\n");
         }
     }
 

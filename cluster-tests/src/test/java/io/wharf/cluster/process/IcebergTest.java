@@ -4,7 +4,6 @@ import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.Programs;
@@ -210,7 +209,8 @@ CREATE TABLE typed (id int PRIMARY KEY, a smallint, b bigint, c real, d float8, 
                 "ALTER TABLE old_visits ENABLE ICEBERG",
                 "ALTER TABLE visits ATTACH PARTITION old_visits DEFAULT");
         awaitSameRows("SELECT * FROM visits");
-        assertThatThrownBy(() -> executeAll("ALTER TABLE old_visits ENABLE ICEBERG")).hasMessageContaining("publishing a partition");
+        assertThatThrownBy(() -> executeAll("ALTER TABLE old_visits ENABLE ICEBERG"))
+                .hasMessageContaining("publishing a partition");
         assertThat(querySpark("SHOW TABLES")).contains("visits").doesNotContain("old_visits");
     }
 

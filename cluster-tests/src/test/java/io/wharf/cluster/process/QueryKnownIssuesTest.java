@@ -62,7 +62,24 @@ class QueryKnownIssuesTest {
         cluster.executeSql("ingest-0", """
             SET timezone = 'Asia/Kathmandu';
             CREATE FUNCTION get_cutoff() RETURNS timestamptz IMMUTABLE RETURN timestamptz '2020-01-01'""");
-        assertThat(queryValue("SELECT CASE get_cutoff() WHEN '2020-01-01 00:00+05:45' THEN 'creator zone' ELSE 'caller zone' END")).isEqualTo("creator zone");
+        assertThat(
+                        queryValue(
+                                "SELECT CASE get_cutoff() WHEN '2020-01-01 00:00+05:45' THEN 'creator zone' ELSE 'caller zone' END"))
+                .isEqualTo("creator zone");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "concurrent schema change")
+    void partitionLoadsWhileAParallelRestoreAddsTheKeyOfItsTable() throws SQLException {
+        cluster.executeSql(
+                "ingest-0",
+                "CREATE TABLE visits (id int) PARTITION BY LIST (id); CREATE TABLE all_visits PARTITION OF visits DEFAULT");
+        try (Connection connection = cluster.openConnection("ingest-0")) {
+            TestCluster.executeSql(connection, "BEGIN; TRUNCATE all_visits; INSERT INTO all_visits VALUES (1)");
+            cluster.executeSql("ingest-0", "ALTER TABLE ONLY visits ADD PRIMARY KEY (id)");
+            TestCluster.executeSql(connection, "COMMIT");
+        }
+        assertThat(queryValue("SELECT count(*) FROM visits")).isEqualTo("1");
     }
 
     @Test

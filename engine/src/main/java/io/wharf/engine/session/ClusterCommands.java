@@ -192,7 +192,8 @@ final class ClusterCommands {
                     SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a permanent user table".formatted(table.name()));
         }
         if (command.enabled() && ((TableDefinition) table).isPartition()) {
-            throw WharfException.createUnsupported("publishing a partition for Iceberg readers").withHint("Publish its partitioned table.");
+            throw WharfException.createUnsupported("publishing a partition for Iceberg readers")
+                    .withHint("Publish its partitioned table.");
         }
         ManifestLog log = new ManifestLog(
                 commitService.getEnvironment().store(),

@@ -78,7 +78,11 @@ public final class Settings {
         addReported("TimeZone", "UTC", Normalizers::normalizeTimeZone, "The time zone of timestamp input and output.");
 
         add("bytea_output", "hex", restrictValues(acceptOneOf("hex", "escape"), "hex"), "The format of bytea.");
-        add("check_function_bodies", "on", flag, "No effect: a missing object in a function's body is an error of the call.");
+        add(
+                "check_function_bodies",
+                "on",
+                flag,
+                "No effect: a missing object in a function's body is an error of the call.");
         add(
                 CLIENT_MIN_MESSAGES,
                 "notice",

@@ -73,7 +73,8 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
     String computeFingerprint() {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         columns.forEach(column -> hasher.putInt(column.id())
-                .putUnencodedChars(column.type() + "\0" + getCopyType(column.type()) + "\0" + Objects.requireNonNullElse(column.missingValueText(), "\0")));
+                .putUnencodedChars(column.type() + "\0" + getCopyType(column.type()) + "\0"
+                        + Objects.requireNonNullElse(column.missingValueText(), "\0")));
         return hasher.hash().toString();
     }
 
@@ -161,7 +162,9 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
     /** No decimal holds all values of an unconstrained numeric, Spark cannot open a file that has a time column, and only Wharf can decode addresses and ranges, so these become text. */
     private static SqlType getCopyType(SqlType type) {
         SqlType scalarType = getScalarType(type);
-        if (!scalarType.equals(SqlType.NUMERIC) && scalarType.kind() != TypeKind.TIME && !scalarType.kind().isEncoded()) {
+        if (!scalarType.equals(SqlType.NUMERIC)
+                && scalarType.kind() != TypeKind.TIME
+                && !scalarType.kind().isEncoded()) {
             return type;
         }
         return type.elementType() == null ? SqlType.TEXT : SqlType.createArray(SqlType.TEXT);

@@ -148,8 +148,8 @@ public final class RestCatalog {
             SchemaCatalog catalog = snapshot.getState().getCatalog();
             publications.forEach((tableId, publication) -> catalog.findRelation(tableId)
                     .filter(table -> publication.enabled()
- // ATTACH PARTITION moves the rows of a published table to its parent.
- && !(table instanceof TableDefinition definition && definition.isPartition())
+                            // ATTACH PARTITION moves the rows of a published table to its parent.
+                            && !(table instanceof TableDefinition definition && definition.isPartition())
                             && user.hasPrivilege(securable.getSchema(catalog, table.schemaName()), Privilege.USAGE)
                             && user.canReadAllRows(securable.getRelation(catalog, table)))
                     .ifPresent(table -> tables.put(table, publication)));

@@ -28,7 +28,7 @@ public sealed interface ObjectSyntax {
             List<Parameter> results,
             Set<FunctionDefinition.Attribute> attributes,
             String bodySql,
- @Nullable List<String> searchPath)
+            @Nullable List<String> searchPath)
             implements ObjectSyntax {}
 
     /** {@code neighbor} is null for the end of the list. */

@@ -238,8 +238,12 @@ final class FunctionCalls {
             if (!context.isDefinitionOnly() || error.getSqlState() != SqlState.UNDEFINED_TABLE) {
                 throw error;
             }
-            return new BoundQuery(FromBinder.SINGLE_ROW, function.results().stream().map(ColumnDefinition::name).toList(),
-                function.results().stream().<Expression>map(result -> Coercions.createNull(result.type())).toList());
+            return new BoundQuery(
+                    FromBinder.SINGLE_ROW,
+                    function.results().stream().map(ColumnDefinition::name).toList(),
+                    function.results().stream()
+                            .<Expression>map(result -> Coercions.createNull(result.type()))
+                            .toList());
         }
     }
 

@@ -352,7 +352,13 @@ final class ObjectBinder {
                 defineParameters(create.results()),
                 create.attributes(),
                 create.bodySql(),
-                create.searchPath() == null ? listBodySchemas(schemaName) : create.searchPath().stream().filter(schema -> !schema.isEmpty() && !schema.equals("pg_temp") && !SystemCatalog.isTemporarySchema(schema)).toList(),
+                create.searchPath() == null
+                        ? listBodySchemas(schemaName)
+                        : create.searchPath().stream()
+                                .filter(schema -> !schema.isEmpty()
+                                        && !schema.equals("pg_temp")
+                                        && !SystemCatalog.isTemporarySchema(schema))
+                                .toList(),
                 replaced == null ? Map.of() : replaced.comments());
         validateBody(function);
         if (replaced == null) {

@@ -44,7 +44,8 @@ final class FunctionParser {
         if (bodySql == null) {
             throw new WharfException(SqlState.INVALID_FUNCTION_DEFINITION, "no function body specified");
         }
-        return new ObjectSyntax.CreateFunction(name, orReplace, parameters, results, Set.copyOf(attributes), bodySql, searchPath);
+        return new ObjectSyntax.CreateFunction(
+                name, orReplace, parameters, results, Set.copyOf(attributes), bodySql, searchPath);
     }
 
     List<ObjectSyntax.Parameter> parseParameters() {

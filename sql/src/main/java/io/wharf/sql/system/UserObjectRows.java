@@ -138,7 +138,10 @@ record UserObjectRows(
         if (attributes.contains(Attribute.STANDARD_BODY)) {
             // The body keeps its unqualified names, so a dump must restore their search path.
             List<String> schemaNames = function.searchPath().isEmpty() ? List.of("") : function.searchPath();
-            row.put("proconfig", List.of("search_path=" + String.join(", ", Lists.transform(schemaNames, Keywords::quoteIdentifier))));
+            row.put(
+                    "proconfig",
+                    List.of("search_path="
+                            + String.join(", ", Lists.transform(schemaNames, Keywords::quoteIdentifier))));
         }
         row.put("proretset", returnsSet);
         row.put("prorows", returnsSet ? 1000.0 : 0.0);
