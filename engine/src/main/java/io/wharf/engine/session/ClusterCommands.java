@@ -185,13 +185,13 @@ final class ClusterCommands {
                 session.settings.getValues(),
                 new SearchPathFilter(session.getAccess(), false),
                 environment -> Binder.resolveRelation(command.tableName(), environment));
-        if (!(table instanceof TableDefinition)
+        if (!(table instanceof TableDefinition definition)
                 || table.schemaName().startsWith("pg_")
                 || SystemCatalog.isSystemSchema(table.schemaName())) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a permanent user table".formatted(table.name()));
         }
-        if (command.enabled() && ((TableDefinition) table).isPartition()) {
+        if (command.enabled() && definition.isPartition()) {
             throw WharfException.createUnsupported("publishing a partition for Iceberg readers")
                     .withHint("Publish its partitioned table.");
         }
