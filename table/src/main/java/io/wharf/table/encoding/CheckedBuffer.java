@@ -118,6 +118,11 @@ public final class CheckedBuffer {
                 : new CheckedBuffer(copyBlocks(mapping, offset, length), offset & -BLOCK_BYTES, null);
     }
 
+    /** Returns a heap buffer with the same content. */
+    public CheckedBuffer copyToHeap() {
+        return mapping == null ? this : new CheckedBuffer(copyBlocks(mapping, 0, mapping.content.capacity()), 0, null);
+    }
+
     /** Loads the cache lines that a read at {@code offset} needs. The result is arbitrary. */
     public int prefetchBlock(int offset) {
         return mapping == null

@@ -5,10 +5,13 @@ import io.wharf.executor.local.column.ColumnFunction;
 import io.wharf.executor.local.column.ColumnPacker;
 import io.wharf.executor.local.column.EqualityIndex;
 import io.wharf.executor.local.column.FunctionIndex;
+import io.wharf.executor.local.column.IndexOrderDeletions;
 import io.wharf.executor.local.column.OrderedIndex;
+import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.RangeIndex;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.column.ZoneMap;
+import io.wharf.table.DeletionMask;
 import io.wharf.table.SegmentData;
 import java.util.Map;
 import java.util.Objects;
@@ -42,10 +45,12 @@ final class FileColumn implements ColumnStructures {
     private final BooleanSupplier hasFreeCapacity;
 
     private final AtomicReference<@Nullable CopyEntry> copies = new AtomicReference<>();
+    private final DeferredStructure<IndexOrderDeletions> indexOrderDeletions;
     private volatile long lastUseSeconds = ColumnCache.getClockSeconds();
     private volatile long lastScanSeconds;
 
     FileColumn(
+            int rowCount,
             Supplier<ColumnPacker.Result> reader,
             ColumnStorage.Allocation allocation,
             LoaderPools loaders,
@@ -54,6 +59,7 @@ final class FileColumn implements ColumnStructures {
         this.hasFreeCapacity = hasFreeCapacity;
         this.allocation = allocation;
         this.copyBuilders = copyBuilders;
+        indexOrderDeletions = new DeferredStructure<>(rowCount, copyBuilders);
         decoded = new LazyStructure<>(reader, loaders);
         index = new LazyStructure<>(
                 () -> EqualityIndex.buildIndex(
@@ -116,6 +122,26 @@ final class FileColumn implements ColumnStructures {
     @Override
     public StoredColumn getValues(SegmentData data) {
         return decoded.getStructure().values();
+    }
+
+    /** As {@link IndexOrderDeletions#findMask} for this column's index, unless {@code bucket} is from an evicted one with another order. */
+    @Nullable
+    DeletionMask findEntryDeletions(DeletionMask deletions, Positions bucket, int testCount) {
+        IndexOrderDeletions translator = indexOrderDeletions.findStructure();
+        if (translator == null) {
+            indexOrderDeletions.recordReads(testCount, this::buildIndexOrderDeletions);
+            return null;
+        }
+        return index.getStructure().getBucketCount() == bucket.getBucketCount()
+                ? translator.findMask(deletions, testCount)
+                : null;
+    }
+
+    private IndexOrderDeletions buildIndexOrderDeletions() {
+        IndexOrderDeletions built = index.getStructure().createDeletions(allocation);
+        // It retains one mask in each order.
+        allocation.addHeapBytes(2L * index.getStructure().getRowCount() / Byte.SIZE);
+        return built;
     }
 
     /** A copy outlives the eviction of its index. */

@@ -69,6 +69,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         }
         long memoryBytes = LOAD_MEMORY_FACTOR * new ColumnUse(column, ColumnUse.Kind.VALUES).estimateSizeBytes(file);
         return new FileColumn(
+                file.getRowCount(),
                 () -> LOAD_MEMORY.runTask(memoryBytes, () -> loadColumn(column, allocation)),
                 allocation,
                 cache.getPools(),

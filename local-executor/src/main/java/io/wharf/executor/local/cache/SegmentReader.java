@@ -121,6 +121,15 @@ public final class SegmentReader {
         return deletions;
     }
 
+    /** Returns the deletions, numbered as for {@link #getValues}, or null if {@code testCount} rows should be tested by position. */
+    public @Nullable DeletionMask findRowDeletions(int testCount) {
+        return order == null || deletions.getDeletedCount() == 0
+                ? deletions
+                : ((FileStructures) structures)
+                        .getColumn(order.column)
+                        .findEntryDeletions(deletions, order.bucket, testCount);
+    }
+
     public StoredColumn getValues(ColumnDefinition column) {
         return order == null
                 ? structures.getColumn(column).getValues(data)

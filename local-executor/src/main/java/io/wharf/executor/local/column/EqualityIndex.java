@@ -61,6 +61,10 @@ public final class EqualityIndex {
         return rowCount;
     }
 
+    public int getBucketCount() {
+        return buckets.getBucketCount();
+    }
+
     /** Returns whether each bucket holds only one value. */
     public boolean isExact() {
         return direct;
@@ -70,6 +74,10 @@ public final class EqualityIndex {
     public Positions findPositions(KeySet keys, int keyIndex) {
         int bucketId = findBucketId(keys, keyIndex);
         return bucketId < 0 ? Positions.EMPTY : buckets.getBucket(bucketId);
+    }
+
+    public IndexOrderDeletions createDeletions(BufferStore store) {
+        return new IndexOrderDeletions(buckets.invertEntries(rowCount, store));
     }
 
     /** Prefetches what {@link #findPositions} reads. */

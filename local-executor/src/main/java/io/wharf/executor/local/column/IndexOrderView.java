@@ -57,8 +57,18 @@ public final class IndexOrderView extends StoredColumn {
         return original.isNull(bucket.getEntry(entry));
     }
 
+    @Override
+    public void prefetchValue(int entry, Prefetcher prefetcher) {
+        bucket.getIndexEntries().prefetchLong(entry, prefetcher);
+    }
+
+    /** Reports {@code readCount} scattered reads that a copy in index order would have avoided. */
+    public void recordReads(int readCount) {
+        readListener.accept(bucket, readCount);
+    }
+
     private int[] startRead(int[] entries, int start, int end) {
-        readListener.accept(bucket, end - start);
+        recordReads(end - start);
         return bucket.resolveEntries(entries, start, end);
     }
 }

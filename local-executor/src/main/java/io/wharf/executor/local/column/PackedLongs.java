@@ -20,7 +20,9 @@ final class PackedLongs {
     private static final int HEADER_BYTES = 2 * Long.BYTES;
 
     /** Fewer values are read one by one. */
-    private static final int MIN_PREPARED_COUNT = 3;
+    private static final int MIN_PREPARED_COUNT = 2;
+
+    private static final int MIN_PREFETCHED_COUNT = 4;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -118,12 +120,17 @@ final class PackedLongs {
         return minimum + (readBits(content, bitOffset) & mask);
     }
 
+    PackedLongs copyToHeap() {
+        return new PackedLongs(this, content.copyToHeap());
+    }
+
     /** Packs the value at each of {@code indexes}. */
     ByteBuffer packSelected(PackedLongs indexes) {
+        PackedLongs source = copyToHeap();
         int[] blockIndexes = new int[BLOCK_SIZE];
         return packValues(indexes.size, minimum, minimum + mask, (start, length, block) -> {
             indexes.unpackInts(start, start + length, blockIndexes, 0);
-            gatherLongs(blockIndexes, 0, length, 0, block);
+            source.gatherLongs(blockIndexes, 0, length, 0, block);
         });
     }
 
@@ -138,6 +145,11 @@ final class PackedLongs {
         return content.isMapped() ? new PackedLongs(this, prepareContent(indexes, start, end)) : this;
     }
 
+    /** Returns these values for {@code readCount} reads at only the indexes from {@code start} up to {@code end}. */
+    PackedLongs prepareSlice(int start, int end, int readCount) {
+        return content.isMapped() ? new PackedLongs(this, prepareRange(start, end - 1, readCount)) : this;
+    }
+
     private CheckedBuffer prepareContent(int[] indexes, int start, int end) {
         if (!content.isMapped() || end - start < MIN_PREPARED_COUNT) {
             return content;
@@ -149,7 +161,7 @@ final class PackedLongs {
             last = Math.max(last, indexes[entry]);
         }
         CheckedBuffer prepared = prepareRange(first, last, end - start);
-        if (prepared.isMapped()) {
+        if (prepared.isMapped() && end - start >= MIN_PREFETCHED_COUNT) {
             Prefetcher prefetcher = new Prefetcher();
             for (int entry = start; entry < end; entry++) {
                 prefetchLong(indexes[entry], prefetcher);
@@ -228,6 +240,9 @@ final class PackedLongs {
         long highBits = lowBits << (bitWidth - 1);
         int fieldsPerLoad = Long.bitCount(highBits);
         CheckedBuffer source = prepareRange(start, end - 1, end - start);
+        if (fieldsPerLoad == 1) {
+            return matchWideFields(source, start, end, lowest, highest);
+        }
         long flags = 0;
         for (int index = start; index < end; index += fieldsPerLoad) {
             long fields = readBits(source, (long) index * bitWidth);
@@ -238,6 +253,19 @@ final class PackedLongs {
                     << (index - start);
         }
         return flags;
+    }
+
+    private long matchWideFields(CheckedBuffer source, int start, int end, long lowest, long highest) {
+        long width = bitWidth;
+        long fieldMask = mask;
+        long offset = Long.MIN_VALUE - lowest;
+        long base = minimum + offset;
+        long limit = highest + offset;
+        long flags = 0;
+        for (int index = end - 1; index >= start; index--) {
+            flags = flags << 1 | Vectors.flagAtMost(base + (readBits(source, index * width) & fieldMask), limit);
+        }
+        return lowest <= highest ? flags : 0;
     }
 
     /** Sets the high bit of each unsigned field in which {@code left} is at most {@code right}. The other bits are arbitrary. */

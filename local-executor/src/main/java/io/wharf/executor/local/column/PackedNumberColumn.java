@@ -3,6 +3,7 @@ package io.wharf.executor.local.column;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.encoding.CheckedBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -59,6 +60,22 @@ final class PackedNumberColumn extends PackedColumn {
     @Override
     public long matchRange(int start, int end, long minimum, long maximum) {
         return slots.matchRange(start, end, minimum, maximum) & ~getNullFlags(start);
+    }
+
+    @Override
+    public IntArrayList findInRange(int start, int end, long minimum, long maximum) {
+        PackedLongs prepared = slots.prepareSlice(start, end, end - start);
+        int firstPosition = start & -Long.SIZE;
+        long[] words = new long[Math.ceilDiv(end - firstPosition, Long.SIZE)];
+        for (int index = 0; start < end && index < words.length; index++) {
+            int wordStart = firstPosition + index * Long.SIZE;
+            int sliceStart = Math.max(start, wordStart);
+            int sliceEnd = Math.min(end, wordStart + Long.SIZE);
+            words[index] = (prepared.matchRange(sliceStart, sliceEnd, minimum, maximum) << sliceStart)
+                    & (-1L >>> -sliceEnd)
+                    & ~getNullFlags(wordStart);
+        }
+        return Positions.listSetBits(words, firstPosition);
     }
 
     @Override

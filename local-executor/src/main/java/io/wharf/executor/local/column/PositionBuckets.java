@@ -33,7 +33,20 @@ final class PositionBuckets {
     }
 
     Positions getBucket(int bucketId) {
-        return new Positions(positions, bucketCount, offsets.getInt(bucketId), offsets.getInt(bucketId + 1));
+        PackedLongs bounds = offsets.prepareSlice(bucketId, bucketId + 2, 2);
+        return new Positions(positions, bucketCount, bounds.getInt(bucketId), bounds.getInt(bucketId + 1));
+    }
+
+    /** Returns one more than the entry number of each of {@code rowCount} positions, or 0 for one that is in no bucket. */
+    PackedLongs invertEntries(int rowCount, BufferStore store) {
+        int[] entryPositions = new int[offsets.getInt(bucketCount)];
+        positions.copyToHeap().unpackInts(0, entryPositions.length, entryPositions, 0);
+        int[] entries = new int[rowCount];
+        for (int entry = 0; entry < entryPositions.length; entry++) {
+            entries[entryPositions[entry]] = entry + 1;
+        }
+        return new PackedLongs(store.storeBuffers(List.of(PackedLongs.packInts(entries, rowCount, rowCount)))
+                .getFirst());
     }
 
     /** Returns the positions in the buckets from {@code firstId} to {@code lastId}, or null if they exceed {@code maxCount}. */

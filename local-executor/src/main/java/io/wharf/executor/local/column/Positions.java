@@ -106,13 +106,29 @@ public final class Positions {
         return end - start;
     }
 
-    /** Returns the positions from {@code startPosition} up to {@code endPosition}. */
+    /** Returns the positions from {@code startPosition} up to {@code endPosition}. The bounds 0 and {@link Integer#MAX_VALUE} cost no read. */
     public Positions selectRange(int startPosition, int endPosition) {
-        if (start == end || (getEntry(start) >= startPosition && getEntry(end - 1) < endPosition)) {
+        if (start == end) {
             return this;
         }
-        return new Positions(
-                array, packed, bucketCount, findFirstAtLeast(startPosition), findFirstAtLeast(endPosition));
+        int firstEntry =
+                startPosition == 0 || getEntry(start) >= startPosition ? start : findFirstAtLeast(start, startPosition);
+        int endEntry = endPosition == Integer.MAX_VALUE || getEntry(end - 1) < endPosition
+                ? end
+                : findFirstAtLeast(firstEntry, endPosition);
+        return selectSlice(firstEntry - start, endEntry - start);
+    }
+
+    /** Returns the positions from index {@code fromIndex} up to {@code toIndex} of this slice. */
+    public Positions selectSlice(int fromIndex, int toIndex) {
+        return toIndex - fromIndex == size()
+                ? this
+                : new Positions(array, packed, bucketCount, start + fromIndex, start + toIndex);
+    }
+
+    /** Returns the number of the first position's entry in its index. */
+    public int getFirstEntry() {
+        return start;
     }
 
     /** Returns the numbers of these positions' entries in their index. */
@@ -163,8 +179,8 @@ public final class Positions {
         return packed == null ? array[index] : packed.getInt(index);
     }
 
-    private int findFirstAtLeast(int position) {
-        int low = start;
+    private int findFirstAtLeast(int firstEntry, int position) {
+        int low = firstEntry;
         int high = end;
         while (low < high) {
             int middle = (low + high) >>> 1;

@@ -6,6 +6,7 @@ import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.executor.local.vector.ValueIds;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,12 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn, In
                     positions, start, matchRange(positions, start, end, minimum, maximum), matchCount);
         }
         return matchCount;
+    }
+
+    /** Returns the positions from {@code start} up to {@code end} whose LONG value is in the range. */
+    public IntArrayList findInRange(int start, int end, long minimum, long maximum) {
+        int[] positions = Indexes.createRange(start, end);
+        return IntArrayList.wrap(positions, retainInRange(positions, positions.length, minimum, maximum));
     }
 
     /** Like {@link #matchSlots} for the positions whose LONG value is in the range. */

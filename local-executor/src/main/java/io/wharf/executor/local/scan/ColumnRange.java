@@ -8,7 +8,9 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.column.Bounds;
+import io.wharf.executor.local.column.IndexOrderView;
 import io.wharf.executor.local.column.Outliers;
+import io.wharf.executor.local.column.Positions;
 import io.wharf.executor.local.column.StoredColumn;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -124,6 +126,19 @@ public record ColumnRange(ColumnDefinition column, long minimum, long maximum) {
             }
         }
         return indexes;
+    }
+
+    /** Returns the entry numbers of the {@code candidates} that are in the range. {@code reader} is in index order. */
+    IntArrayList findMatchingEntries(SegmentReader reader, Positions candidates) {
+        StoredColumn values = reader.getValues(column);
+        if (!(values instanceof IndexOrderView view)) {
+            return values.findInRange(
+                    candidates.getFirstEntry(), candidates.getFirstEntry() + candidates.size(), minimum, maximum);
+        }
+        view.recordReads(candidates.size());
+        IntArrayList entries = candidates.listEntries();
+        retainMatches(reader, entries);
+        return entries;
     }
 
     /** Removes those of {@code rows}, numbered as for {@link SegmentReader#getValues}, that are outside the range. */

@@ -26,7 +26,12 @@ public final class SegmentScan {
     }
 
     void prefetchCandidates(Prefetcher prefetcher) {
-        if (candidates != null) {
+        if (candidates == null) {
+            return;
+        }
+        if (reader.isInIndexOrder() && !ranges.isEmpty()) {
+            reader.getValues(ranges.getFirst().column()).prefetchValue(candidates.getFirstEntry(), prefetcher);
+        } else {
             candidates.prefetchPositions(prefetcher);
         }
     }
@@ -50,9 +55,12 @@ public final class SegmentScan {
                 openRanges &= ~Integer.lowestOneBit(remaining);
             }
         }
+        int end = zone.getEnd(reader.getRowCount());
         Positions zoneCandidates = parentCandidates == null
                 ? null
-                : parentCandidates.selectRange(zone.getStart(), zone.getEnd(reader.getRowCount()));
+                : parentCandidates.selectRange(
+                        zone.getStart(),
+                        end == reader.getRowCount() && reader.isInIndexOrder() ? Integer.MAX_VALUE : end);
         return zoneCandidates != null && zoneCandidates.size() == 0
                 ? null
                 : new ZoneScan(this, zone, openRanges, zoneCandidates);

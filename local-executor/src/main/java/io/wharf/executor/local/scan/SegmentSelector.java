@@ -46,6 +46,9 @@ record SegmentSelector(
     /** If an equality leaves more candidates than this, a range may leave fewer. */
     private static final int MAX_CANDIDATES_WITHOUT_RANGE_INDEX = 1024;
 
+    /** A candidate of a range index costs as much as this many of an equality, whose values can be adjacent. */
+    private static final int SCATTERED_READ_COST = 16;
+
     /** Listing a larger share of a segment's rows costs more than scanning it. */
     private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 8;
 
@@ -394,7 +397,7 @@ record SegmentSelector(
 
     /** Returns the matches of the first range that is narrow enough for an index and narrower than {@code known}, or else {@code known}. */
     private @Nullable Positions findRangeCandidates(SegmentReader reader, @Nullable Positions known) {
-        int maxCount = known == null ? Integer.MAX_VALUE : known.size() / 4;
+        int maxCount = known == null ? Integer.MAX_VALUE : known.size() / SCATTERED_READ_COST;
         for (ColumnRange range : ranges) {
 
             if (known != null && !range.isSingleValue()) {

@@ -189,12 +189,11 @@ public final class TableAccess {
         execution.requireBudget(ZoneScan.sumCosts(zones));
         TableRows.Builder chunk = createBuilder();
         for (ZoneScan zone : zones) {
-            int start = zone.zone().getStart();
-            int end = zone.getEnd();
-            int stepCount = Math.ceilDiv(zone.getCandidateCount(), CHUNK_ROW_COUNT);
-            int step = Math.ceilDiv(end - start, stepCount);
-            for (; start < end; start += step) {
-                IntArrayList positions = zone.findMatches(start, Math.min(end, start + step));
+            int end = zone.getCandidateCount();
+            int stepCount = Math.ceilDiv(end, CHUNK_ROW_COUNT);
+            int step = Math.ceilDiv(end, stepCount);
+            for (int start = 0; start < end; start += step) {
+                IntArrayList positions = zone.findMatchesInSlice(start, Math.min(end, start + step));
                 execution.chargeRows(Math.max(positions.size(), zone.estimateCost() / stepCount));
                 chunk.addRows(zone.getReader(), positions);
                 if (chunk.getRowCount() >= CHUNK_ROW_COUNT / 2) {

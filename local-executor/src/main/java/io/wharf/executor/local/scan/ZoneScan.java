@@ -22,6 +22,9 @@ public record ZoneScan(
         @Nullable Positions candidates) {
     /** Filtering this few candidates is cheaper than a visit to 32 child zones. */
     private static final int MIN_SPLIT_CANDIDATE_COUNT = 256;
+    /** The same for candidates whose values are adjacent. */
+    private static final int MIN_SPLIT_ENTRY_COUNT = 4096;
+
     /** Testing a range on a run of positions costs this many times less than processing a row. */
     private static final int RANGE_TEST_DISCOUNT = 16;
 
@@ -76,16 +79,24 @@ public record ZoneScan(
 
     /** Appends this zone or, as far as that decides an open range for some of them, its descendants. */
     public void collectZones(List<ZoneScan> zones) {
-        if (canSplit() && hasOpenInequality()) {
-            List<ZoneScan> children = splitZone();
-            if (children.size() < zone.countChildren(getReader().getRowCount())
-                    || children.size() == 1
-                    || children.stream().anyMatch(child -> child.openRanges != openRanges)) {
-                children.forEach(child -> child.collectZones(zones));
-                return;
+        if (canSplit()
+                && (!getReader().isInIndexOrder() || getCandidateCount() >= MIN_SPLIT_ENTRY_COUNT)
+                && hasOpenInequality()
+                && hasDecidedChild()) {
+            splitZone().forEach(child -> child.collectZones(zones));
+        } else {
+            zones.add(this);
+        }
+    }
+
+    private boolean hasDecidedChild() {
+        for (Zone child : zone.getChildren(getReader().getRowCount())) {
+            ZoneScan scan = segment.createZoneScan(child, openRanges, null);
+            if (scan == null || scan.openRanges != openRanges) {
+                return true;
             }
         }
-        zones.add(this);
+        return zone.countChildren(getReader().getRowCount()) == 1;
     }
 
     /** An index has already narrowed the candidates by an equality, so only the other ranges justify a split. */
@@ -100,14 +111,32 @@ public record ZoneScan(
 
     /** Returns the live candidates from {@code start} up to {@code end}, both within the zone, that are in all ranges, numbered as for {@link SegmentReader#getValues}. */
     public IntArrayList findMatches(int start, int end) {
-        if (candidates == null) {
-            return scanPositions(start, end);
+        return candidates == null ? scanPositions(start, end) : filterCandidates(candidates.selectRange(start, end));
+    }
+
+    /** Like {@link #findMatches} for the candidates from index {@code fromIndex} up to {@code toIndex}. */
+    IntArrayList findMatchesInSlice(int fromIndex, int toIndex) {
+        return candidates == null
+                ? scanPositions(zone.getStart() + fromIndex, zone.getStart() + toIndex)
+                : filterCandidates(candidates.selectSlice(fromIndex, toIndex));
+    }
+
+    private IntArrayList filterCandidates(Positions selected) {
+        IntArrayList rows;
+        int remaining = openRanges;
+        if (!getReader().isInIndexOrder()) {
+            rows = selected.listPositions();
+        } else if (remaining == 0) {
+            rows = selected.listEntries();
+        } else {
+            rows = segment.getFirstRange(remaining).findMatchingEntries(getReader(), selected);
+            remaining &= remaining - 1;
         }
-        Positions selected = candidates.selectRange(start, end);
-        IntArrayList positions = getReader().isInIndexOrder() ? selected.listEntries() : selected.listPositions();
-        retainInRanges(positions);
-        retainLive(positions);
-        return positions;
+        for (; remaining != 0 && !rows.isEmpty(); remaining &= remaining - 1) {
+            segment.getFirstRange(remaining).retainMatches(getReader(), rows);
+        }
+        retainLive(rows);
+        return rows;
     }
 
     /** Filters a bitmap of all positions, 64 at a time. */
@@ -129,18 +158,13 @@ public record ZoneScan(
         return Positions.listSetBits(words, firstPosition);
     }
 
-    private void retainInRanges(IntArrayList positions) {
-        for (int remaining = openRanges; remaining != 0 && !positions.isEmpty(); remaining &= remaining - 1) {
-            segment.getFirstRange(remaining).retainMatches(getReader(), positions);
-        }
-    }
-
     private void retainLive(IntArrayList positions) {
-        DeletionMask deletions = getReader().getDeletions();
-        if (deletions.getDeletedCount() == 0) {
+        if (positions.isEmpty() || getReader().getDeletions().getDeletedCount() == 0) {
             return;
         }
-        int[] resolved = getReader().resolvePositions(positions);
+        DeletionMask rowDeletions = getReader().findRowDeletions(positions.size());
+        DeletionMask deletions = rowDeletions == null ? getReader().getDeletions() : rowDeletions;
+        int[] resolved = rowDeletions == null ? getReader().resolvePositions(positions) : positions.elements();
         int liveCount = 0;
         int wordIndex = -1;
         long liveBits = 0;
