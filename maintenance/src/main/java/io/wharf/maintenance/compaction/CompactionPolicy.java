@@ -25,6 +25,9 @@ final class CompactionPolicy {
 
     private static final int MIN_MERGE_FILE_COUNT = 4;
     private static final int MAX_MERGE_FILE_COUNT = 64;
+
+    /** About as many as one pass over their bases serves. */
+    private static final int MAX_MATERIALIZED_FILE_COUNT = 6;
     /** A merge must at least triple its largest input, which bounds how often a row is rewritten. */
     private static final int MIN_GROWTH_FACTOR = 3;
 
@@ -96,25 +99,26 @@ final class CompactionPolicy {
     }
 
     /**
-     * Returns the partial file that is due to be rewritten with all its columns, if any. That reads every page that has one of its
-     * base rows, so it waits until the file is large, unless retired bases waste much storage.
+     * Returns the partial files that are due to be rewritten with all their columns. That reads every page that has one of their
+     * base rows, so it waits until a file is large, unless retired bases waste much storage. A backlog shares those reads.
      */
     List<Segment> chooseMaterialization(TableSnapshot table) {
         BaseUsage usage = new BaseUsage(table);
         List<Segment> files = usage.getPartialSegments().stream()
                 .filter(segment -> segment.data() instanceof DataFile)
                 .toList();
-        return files.stream()
-                .filter(this::awaitsMaterialization)
-                .findFirst()
-                .or(() -> usage.estimateGarbageRowCount()
-                                > MAX_DELETED_FRACTION * Math.max(targetRowCount, table.getRowCount())
-                        ? files.stream()
-                                .filter(file -> !usage.listRetiredBases(file).isEmpty())
-                                .findFirst()
-                        : Optional.empty())
-                .stream()
-                .toList();
+        Optional<Segment> first = files.stream().filter(this::awaitsMaterialization).findFirst();
+        if (first.isPresent()) {
+            RowIdSpace space = RowIdSpace.findSpace(first.get());
+            return table.getSegments().stream()
+                    .dropWhile(segment -> !awaitsMaterialization(segment))
+                    .takeWhile(segment -> awaitsMaterialization(segment) && RowIdSpace.findSpace(segment) == space)
+                    .limit(MAX_MATERIALIZED_FILE_COUNT)
+                    .toList();
+        }
+        return usage.estimateGarbageRowCount() > MAX_DELETED_FRACTION * Math.max(targetRowCount, table.getRowCount())
+                ? files.stream().filter(file -> !usage.listRetiredBases(file).isEmpty()).limit(1).toList()
+                : List.of();
     }
 
     /** No merge or purge takes such a file, so that none conflicts with its materialization. */

@@ -47,6 +47,11 @@ final class ConcatenatedValues implements StoredValues {
     }
 
     @Override
+    public int countStoredValues(ColumnDefinition column) {
+        return parts.stream().mapToInt(part -> part.countStoredValues(column)).sum();
+    }
+
+    @Override
     public RowBatch readValues(List<ColumnDefinition> columns) {
         return RowBatch.concatenate(
                 ColumnLists.listColumnTypes(columns),

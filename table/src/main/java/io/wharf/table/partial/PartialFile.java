@@ -106,6 +106,14 @@ public record PartialFile(StoredFile file) {
         }
 
         @Override
+        public int countStoredValues(ColumnDefinition column) {
+            if (isSparse(column)) {
+                return StoredValues.super.countStoredValues(column);
+            }
+            return positions.length > 0 && storesValue(0, column.id()) ? positions.length : 0;
+        }
+
+        @Override
         public RowBatch readValues(List<ColumnDefinition> columns) {
             return readStoredColumns(columns.stream()
                     .map(column -> completeIds.get(column.id()) ? column : createSparseColumn(column))

@@ -1,5 +1,10 @@
 package io.wharf.table.partial;
 
+import io.wharf.table.state.TableSegment;
+import com.google.common.base.Functions;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import com.google.common.base.Suppliers;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryUse;
@@ -39,10 +44,15 @@ public final class PartialRowStream implements RowStream {
     private static final int SMALL_VALUE_BYTES = 40;
 
     /** The rows of one batch. */
-    record Slice(SegmentData segment, int startPosition, int rowCount) {}
+    record Slice(SegmentData segment, int startPosition, int rowCount) {
+        int getEndPosition() {
+            return startPosition + rowCount;
+        }
+    }
 
     private final List<ColumnDefinition> columns;
     private final ArrayDeque<Slice> unreadSlices;
+    private final Function<Slice, int[]> positionSelector;
 
     /** The columns of each batch that the current pass has not yet returned. */
     private final ArrayDeque<List<Supplier<ColumnVector>>> passBatches = new ArrayDeque<>();
@@ -54,8 +64,25 @@ public final class PartialRowStream implements RowStream {
     }
 
     PartialRowStream(List<Slice> slices, List<ColumnDefinition> columns) {
+        this(slices, columns, slice -> Indexes.createRange(slice.startPosition, slice.getEndPosition()));
+    }
+
+    private PartialRowStream(List<Slice> slices, List<ColumnDefinition> columns, Function<Slice, int[]> positionSelector) {
         this.unreadSlices = new ArrayDeque<>(slices);
         this.columns = columns;
+        this.positionSelector = positionSelector;
+    }
+
+    /** Reads the live rows of the partial {@code segments} of one table, which share the reads of their bases. */
+    public static RowStream readLiveRows(List<TableSegment> segments, List<ColumnDefinition> columns) {
+        Map<Slice, int[]> positionsBySlice = new LinkedHashMap<>();
+        for (TableSegment segment : segments) {
+            for (Slice slice : listSlices(segment.asSegment().data(), columns)) {
+                positionsBySlice.put(slice, segment.streamLivePositions(slice.startPosition, slice.getEndPosition()).toArray());
+            }
+        }
+        positionsBySlice.values().removeIf(positions -> positions.length == 0);
+        return new PartialRowStream(List.copyOf(positionsBySlice.keySet()), columns, Functions.forMap(positionsBySlice));
     }
 
     static List<Slice> listSlices(SegmentData segment, List<ColumnDefinition> columns) {
@@ -100,8 +127,8 @@ public final class PartialRowStream implements RowStream {
     }
 
     private List<List<Supplier<ColumnVector>>> readPass(List<Slice> slices) {
-        RowResolver resolver = new RowResolver(
-                new ConcatenatedValues(slices.stream().map(this::selectValues).toList()), columns);
+        List<StoredValues> parts = slices.stream().map(this::selectValues).toList();
+        RowResolver resolver = new RowResolver(new ConcatenatedValues(parts), columns);
         long sizeBytes = slices.stream()
                 .mapToLong(slice -> slice.rowCount
                         * estimateValueBytes(slice.segment, columns).sum())
@@ -115,7 +142,7 @@ public final class PartialRowStream implements RowStream {
         for (ColumnDefinition column : columns) {
             ColumnVector values = resolver.readColumns(List.of(column)).getColumn(0);
             for (int index = 0, start = 0; index < slices.size(); index++) {
-                int rowCount = slices.get(index).rowCount;
+                int rowCount = parts.get(index).getRowCount();
                 VectorBuilder builder = new VectorBuilder(column.type(), rowCount);
                 builder.appendRange(values, start, rowCount);
                 batches.get(index)
@@ -130,12 +157,12 @@ public final class PartialRowStream implements RowStream {
     }
 
     private StoredValues selectValues(Slice slice) {
-        int endPosition = slice.startPosition + slice.rowCount;
+        int[] positions = positionSelector.apply(slice);
         return slice.segment instanceof MemoryChunk chunk
                 ? new StoredValues.InMemory(
-                        Objects.requireNonNull(chunk.findPartialRows()).subList(slice.startPosition, endPosition))
+                        Objects.requireNonNull(chunk.findPartialRows()).selectRows(IntStream.of(positions)))
                 : new PartialFile((StoredFile) slice.segment)
-                        .selectRows(columns, Indexes.createRange(slice.startPosition, endPosition));
+                        .selectRows(columns, positions);
     }
 
     @Override

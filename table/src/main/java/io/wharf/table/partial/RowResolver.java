@@ -120,7 +120,7 @@ public final class RowResolver {
         if (rowCount == 0) {
             return RowBatch.of(ColumnLists.listColumnTypes(columns), List.of());
         }
-        int[] storedCounts = columns.stream().mapToInt(this::countStoredValues).toArray();
+        int[] storedCounts = columns.stream().mapToInt(stored::countStoredValues).toArray();
         Iterator<ColumnVector> ownVectors = stored.readValues(selectColumns(columns, index -> storedCounts[index] > 0))
                 .columns()
                 .iterator();
@@ -138,14 +138,6 @@ public final class RowResolver {
             }
         }
         return new RowBatch(vectors, rowCount);
-    }
-
-    private int countStoredValues(ColumnDefinition column) {
-        int count = 0;
-        for (int rowIndex = 0; rowIndex < resultIndexes.length; rowIndex++) {
-            count += stored.storesValue(rowIndex, column.id()) ? 1 : 0;
-        }
-        return count;
     }
 
     private static List<ColumnDefinition> selectColumns(List<ColumnDefinition> columns, IntPredicate isSelected) {

@@ -18,6 +18,14 @@ interface StoredValues {
 
     boolean storesValue(int rowIndex, int columnId);
 
+    default int countStoredValues(ColumnDefinition column) {
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < getRowCount(); rowIndex++) {
+            count += storesValue(rowIndex, column.id()) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Returns {@code columns} with NULL for the inherited values. */
     RowBatch readValues(List<ColumnDefinition> columns);
 

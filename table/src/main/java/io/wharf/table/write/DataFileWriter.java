@@ -115,6 +115,15 @@ final class DataFileWriter implements AutoCloseable {
         }
     }
 
+    /** Appends all of {@code rows}, and closes the stream. */
+    void appendStream(RowStream rows) {
+        try (rows) {
+            for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                appendRows(batch);
+            }
+        }
+    }
+
     /** Counts {@code addedBytes} for a file that now has {@code rowCount} rows of {@code sizeBytes}. Returns whether it is full. */
     private boolean addFileBytes(long addedBytes, int rowCount, long sizeBytes) {
         long byteLimit = storage.addUnendedFileBytes(addedBytes) ? MIN_FILE_MEMORY_BYTES : MAX_FILE_MEMORY_BYTES;
@@ -150,11 +159,7 @@ final class DataFileWriter implements AutoCloseable {
             return;
         }
         if (!keepsPartialRows || !segment.asSegment().data().isPartial()) {
-            try (RowStream rows = segment.readLiveRows(table.columns())) {
-                for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-                    appendRows(batch);
-                }
-            }
+            appendStream(segment.readLiveRows(table.columns()));
             return;
         }
         for (int start = 0; start < segment.getRowCount(); start += ParquetWriter.PAGE_ROW_COUNT) {

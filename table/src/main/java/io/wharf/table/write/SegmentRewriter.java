@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import io.wharf.table.partial.PartialRowStream;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
@@ -47,10 +48,14 @@ public final class SegmentRewriter {
             for (TableSegment input : inputs) {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);
-                writer.appendLiveRows(input, keepsPartialRows);
                 if (input.getRows() instanceof StoredFile file) {
                     StoredFile.addObjects(file.getDescriptor(), finishedObjects);
                 }
+            }
+            if (!keepsPartialRows && inputs.stream().allMatch(input -> input.asSegment().data().isPartial())) {
+                writer.appendStream(PartialRowStream.readLiveRows(inputs, table.columns()));
+            } else {
+                inputs.forEach(input -> writer.appendLiveRows(input, keepsPartialRows));
             }
             RowIdSet liveIds = liveIdBuilder.build();
             int writtenRowCount = 0;
