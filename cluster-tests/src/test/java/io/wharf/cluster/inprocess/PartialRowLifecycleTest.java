@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.wharf.catalog.ClusterStore;
@@ -191,23 +192,27 @@ class PartialRowLifecycleTest extends InProcessCluster {
     }
 
     @Test
-    void materializesALargePartialFile() {
-        int rowCount = 600_000;
-        counters.putRange(10, rowCount, 5);
-        try (PinnedSnapshot pin = counters.acquireSnapshot()) {
-            counters.commitWorkspace(CounterTable.stagePartialUpdate(
-                    Workspace.begin(pin.getState()),
-                    LongStream.range(10, 10 + rowCount).toArray(),
-                    null));
+    void materializesABacklogOfLargePartialFiles() {
+        int fileRowCount = 530_000;
+        counters.putRange(10, 2 * fileRowCount, 5);
+        for (long firstId : List.of(10L, 10L + fileRowCount)) {
+            try (PinnedSnapshot pin = counters.acquireSnapshot()) {
+                counters.commitWorkspace(CounterTable.stagePartialUpdate(
+                        Workspace.begin(pin.getState()),
+                        LongStream.range(firstId, firstId + fileRowCount).toArray(),
+                        null));
+            }
         }
+        counters.putCounter(11, 6);
         assertThat(hasPartialRows()).isTrue();
+
         try (MaintenanceService _ = MaintenanceService.start(node.service)) {
             waitUntilAsserted(() -> assertThat(hasPartialRows()).isFalse());
         }
-        assertThat(counters.readCounters().values().stream()
-                        .filter(value -> value == 5)
-                        .count())
-                .isEqualTo(rowCount);
+        Map<Long, Long> values = counters.readCounters();
+        assertThat(values.size()).isEqualTo(3 + 2 * fileRowCount);
+        assertThat(Maps.filterValues(values, value -> value != 5))
+                .isEqualTo(Map.of(1L, SECRET, 2L, 7L, 3L, 7L, 11L, 6L));
     }
 
     private boolean hasPartialRows() {

@@ -107,7 +107,8 @@ final class CompactionPolicy {
         List<Segment> files = usage.getPartialSegments().stream()
                 .filter(segment -> segment.data() instanceof DataFile)
                 .toList();
-        Optional<Segment> first = files.stream().filter(this::awaitsMaterialization).findFirst();
+        Optional<Segment> first =
+                files.stream().filter(this::awaitsMaterialization).findFirst();
         if (first.isPresent()) {
             RowIdSpace space = RowIdSpace.findSpace(first.get());
             return table.getSegments().stream()
@@ -117,7 +118,10 @@ final class CompactionPolicy {
                     .toList();
         }
         return usage.estimateGarbageRowCount() > MAX_DELETED_FRACTION * Math.max(targetRowCount, table.getRowCount())
-                ? files.stream().filter(file -> !usage.listRetiredBases(file).isEmpty()).limit(1).toList()
+                ? files.stream()
+                        .filter(file -> !usage.listRetiredBases(file).isEmpty())
+                        .limit(1)
+                        .toList()
                 : List.of();
     }
 

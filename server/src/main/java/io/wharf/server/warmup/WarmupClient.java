@@ -28,7 +28,7 @@ final class WarmupClient implements AutoCloseable {
     private static final List<WarmupColumn> COLUMNS = List.of(WarmupColumn.values());
     private static final List<Template> QUERIES = readTemplates("queries.sql");
     private static final List<Template> WRITES = readTemplates("writes.sql");
-    private static final String INSERT = "INSERT INTO facts (" + WarmupColumn.joinColumns(Enum::name) + ") VALUES ";
+    private static final String INSERT = "INSERT INTO %s (" + WarmupColumn.joinColumns(Enum::name) + ") VALUES ";
     private static final String PARAMETER_ROW = "(" + WarmupColumn.joinColumns(_ -> "?") + ")";
     private static final String ON_CONFLICT = " ON CONFLICT (id) DO UPDATE SET label = excluded.label,"
             + " amount = excluded.amount, created = excluded.created, total = facts.total + 1";
@@ -52,14 +52,19 @@ final class WarmupClient implements AutoCloseable {
         int rowCount = random.nextInt(30) == 0 ? 400 : 1 << random.nextInt(5);
         boolean inTransactionBlock = random.nextInt(4) == 0;
         connection.setAutoCommit(!inTransactionBlock);
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(10)) {
             case 0, 1 -> {
                 boolean csv = random.nextBoolean();
                 copyRows("facts", formatRows(allocateIds(rowCount), csv), csv);
             }
-            case 2, 3 -> insertRows(allocateIds(rowCount), "");
+            case 2, 3 -> insertRows("facts", allocateIds(rowCount), "");
             case 4, 5 ->
-                insertRows(LongStream.generate(this::chooseId).limit(rowCount).distinct(), ON_CONFLICT);
+                insertRows(
+                        "facts",
+                        LongStream.generate(this::chooseId).limit(rowCount).distinct(),
+                        ON_CONFLICT);
+            case 6, 7 -> insertRows("wide AS facts", chooseWideIds(rowCount), ON_CONFLICT + ", " + chooseIncrement());
+            case 8 -> updateWideRows(chooseWideIds(rowCount));
             default -> runTemplate(WRITES);
         }
         connection.setAutoCommit(true);
@@ -118,11 +123,33 @@ final class WarmupClient implements AutoCloseable {
         runStatement(template.sql, parameters);
     }
 
-    private void insertRows(LongStream ids, String suffix) throws SQLException {
+    private void insertRows(String target, LongStream ids, String suffix) throws SQLException {
         List<@Nullable Object> parameters = new ArrayList<>();
         ids.forEach(id -> COLUMNS.forEach(column -> parameters.add(column.generateValue(id, random))));
         List<String> rows = Collections.nCopies(parameters.size() / COLUMNS.size(), PARAMETER_ROW);
-        runStatement(INSERT + String.join(", ", rows) + suffix, parameters);
+        runStatement(INSERT.formatted(target) + String.join(", ", rows) + suffix, parameters);
+    }
+
+    private void updateWideRows(LongStream ids) throws SQLException {
+        try (PreparedStatement statement =
+                connection.prepareStatement("UPDATE wide facts SET note = ?, " + chooseIncrement() + " WHERE id = ?")) {
+            for (long id : ids.toArray()) {
+                statement.setString(1, (String) WarmupColumn.NOTE.generateValue(id, random));
+                statement.setLong(2, id);
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        }
+    }
+
+    private String chooseIncrement() {
+        return "counter%1$d = facts.counter%1$d + 1".formatted(random.nextInt(3));
+    }
+
+    private LongStream chooseWideIds(int count) {
+        return random.doubles(count)
+                .mapToLong(exponent -> (long) Math.pow(WarmupWorkload.WIDE_ROW_COUNT, exponent))
+                .distinct();
     }
 
     private LongStream allocateIds(int rowCount) {

@@ -15,6 +15,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
@@ -24,6 +26,10 @@ public final class WarmupWorkload {
     /** Enough for a COPY to write files, and for a MERGE to be a key join. */
     private static final int BULK_ROW_COUNT = 60_000;
 
+    /** Enough for a file, so that updates write partial rows. */
+    static final int WIDE_ROW_COUNT = 20_000;
+
+    private static final int WIDE_COUNTER_COUNT = 32;
     private static final int WRITER_COUNT = 4;
     private static final int READER_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final int STATEMENTS_PER_CONNECTION = 200;
@@ -58,6 +64,7 @@ public final class WarmupWorkload {
             createTables(client);
             bulkRows = client.formatRows(LongStream.range(0, BULK_ROW_COUNT), false);
             client.copyRows("facts", bulkRows, false);
+            client.runStatement("INSERT INTO wide SELECT * FROM facts WHERE id < " + WIDE_ROW_COUNT);
         }
         List<Callable<Boolean>> clients = new ArrayList<>();
         for (int index = 0; index < WRITER_COUNT; index++) {
@@ -83,6 +90,11 @@ public final class WarmupWorkload {
             client.runStatement("CREATE TABLE " + tableName + " ("
                     + WarmupColumn.joinColumns(WarmupColumn::formatDefinition) + ")");
         }
+        client.runStatement("CREATE TABLE wide (" + WarmupColumn.joinColumns(WarmupColumn::formatDefinition)
+                + IntStream.range(0, WIDE_COUNTER_COUNT)
+                        .mapToObj(", counter%d integer DEFAULT 0"::formatted)
+                        .collect(Collectors.joining())
+                + ")");
         client.runStatement("CREATE TABLE parents (id integer PRIMARY KEY, name text NOT NULL, category text)");
         client.runStatement("CREATE TABLE labels (label text PRIMARY KEY, title text)");
         StringBuilder parents = new StringBuilder();

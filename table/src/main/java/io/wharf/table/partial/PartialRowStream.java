@@ -1,10 +1,6 @@
 package io.wharf.table.partial;
 
-import io.wharf.table.state.TableSegment;
 import com.google.common.base.Functions;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import com.google.common.base.Suppliers;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryUse;
@@ -18,10 +14,14 @@ import io.wharf.table.SegmentData;
 import io.wharf.table.TableStorage;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -67,7 +67,8 @@ public final class PartialRowStream implements RowStream {
         this(slices, columns, slice -> Indexes.createRange(slice.startPosition, slice.getEndPosition()));
     }
 
-    private PartialRowStream(List<Slice> slices, List<ColumnDefinition> columns, Function<Slice, int[]> positionSelector) {
+    private PartialRowStream(
+            List<Slice> slices, List<ColumnDefinition> columns, Function<Slice, int[]> positionSelector) {
         this.unreadSlices = new ArrayDeque<>(slices);
         this.columns = columns;
         this.positionSelector = positionSelector;
@@ -78,11 +79,15 @@ public final class PartialRowStream implements RowStream {
         Map<Slice, int[]> positionsBySlice = new LinkedHashMap<>();
         for (TableSegment segment : segments) {
             for (Slice slice : listSlices(segment.asSegment().data(), columns)) {
-                positionsBySlice.put(slice, segment.streamLivePositions(slice.startPosition, slice.getEndPosition()).toArray());
+                positionsBySlice.put(
+                        slice,
+                        segment.streamLivePositions(slice.startPosition, slice.getEndPosition())
+                                .toArray());
             }
         }
         positionsBySlice.values().removeIf(positions -> positions.length == 0);
-        return new PartialRowStream(List.copyOf(positionsBySlice.keySet()), columns, Functions.forMap(positionsBySlice));
+        return new PartialRowStream(
+                List.copyOf(positionsBySlice.keySet()), columns, Functions.forMap(positionsBySlice));
     }
 
     static List<Slice> listSlices(SegmentData segment, List<ColumnDefinition> columns) {
@@ -161,8 +166,7 @@ public final class PartialRowStream implements RowStream {
         return slice.segment instanceof MemoryChunk chunk
                 ? new StoredValues.InMemory(
                         Objects.requireNonNull(chunk.findPartialRows()).selectRows(IntStream.of(positions)))
-                : new PartialFile((StoredFile) slice.segment)
-                        .selectRows(columns, positions);
+                : new PartialFile((StoredFile) slice.segment).selectRows(columns, positions);
     }
 
     @Override

@@ -120,7 +120,8 @@ public final class RowResolver {
         if (rowCount == 0) {
             return RowBatch.of(ColumnLists.listColumnTypes(columns), List.of());
         }
-        int[] storedCounts = columns.stream().mapToInt(stored::countStoredValues).toArray();
+        int[] storedCounts =
+                columns.stream().mapToInt(stored::countStoredValues).toArray();
         Iterator<ColumnVector> ownVectors = stored.readValues(selectColumns(columns, index -> storedCounts[index] > 0))
                 .columns()
                 .iterator();

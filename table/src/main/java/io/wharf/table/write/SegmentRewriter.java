@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import io.wharf.table.partial.PartialRowStream;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
@@ -9,6 +8,7 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.partial.PartialRowStream;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
@@ -52,7 +52,9 @@ public final class SegmentRewriter {
                     StoredFile.addObjects(file.getDescriptor(), finishedObjects);
                 }
             }
-            if (!keepsPartialRows && inputs.stream().allMatch(input -> input.asSegment().data().isPartial())) {
+            if (!keepsPartialRows
+                    && inputs.stream()
+                            .allMatch(input -> input.asSegment().data().isPartial())) {
                 writer.appendStream(PartialRowStream.readLiveRows(inputs, table.columns()));
             } else {
                 inputs.forEach(input -> writer.appendLiveRows(input, keepsPartialRows));
