@@ -90,7 +90,11 @@ final class BufferColumn implements ColumnStructures {
         if (index.getRowCount() >= requiredRowCount) {
             return index;
         }
-        buildIfMissing(
+        // Scanning the uncovered rows of a growing buffer is faster than waiting for another thread's build.
+if (!((MemoryRows) data).isSealed() && lock.isLocked()) {
+return index;
+}
+buildIfMissing(
                 () -> index.getRowCount() < requiredRowCount,
                 () -> index = EqualityIndex.buildIndex(getValues(data), getZoneMap(data), BufferStore.HEAP));
         return index;

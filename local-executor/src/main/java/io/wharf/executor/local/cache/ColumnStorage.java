@@ -57,12 +57,12 @@ final class ColumnStorage {
     /** The cached column to which an allocation belongs. */
     interface AllocationOwner {
         /** Tries to close allocations of lower priority until the budgets hold. */
-        void evictOthers();
+        default void evictOthers() {}
 
-        void recordWriteFailure();
+default void recordWriteFailure() {}
 
         /** Evicts the column that has {@code allocation}, if it is still cached. */
-        void evictColumn(Allocation allocation);
+        default void evictColumn(Allocation allocation) {}
     }
 
     ColumnStorage(ColumnCache.Settings settings) {
@@ -131,7 +131,7 @@ final class ColumnStorage {
         private @Nullable Arena arena;
         private long ownHeapBytes;
         private long ownDiskBytes;
-        private boolean closed;
+        private volatile boolean closed;
 
         private Allocation(boolean prefersHeap, AllocationOwner owner) {
             this.owner = owner;
@@ -200,7 +200,7 @@ final class ColumnStorage {
             }
         }
 
-        private synchronized boolean isClosed() {
+        boolean isClosed() {
             return closed;
         }
 

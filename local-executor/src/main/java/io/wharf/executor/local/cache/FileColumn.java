@@ -139,8 +139,7 @@ final class FileColumn implements ColumnStructures {
 
     private IndexOrderDeletions buildIndexOrderDeletions() {
         IndexOrderDeletions built = index.getStructure().createDeletions(allocation);
-        // It retains one mask in each order.
-        allocation.addHeapBytes(2L * index.getStructure().getRowCount() / Byte.SIZE);
+        allocation.addHeapBytes(IndexOrderDeletions.estimateHeapBytes(index.getStructure().getRowCount()));
         return built;
     }
 

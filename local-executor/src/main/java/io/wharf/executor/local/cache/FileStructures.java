@@ -27,7 +27,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** A load holds the column's pages, its packed parts and their concatenation. */
     private static final int LOAD_MEMORY_FACTOR = 3;
 
-    private static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(MemoryUse.COLUMN_LOADS);
+    static final MemoryLimiter LOAD_MEMORY = new MemoryLimiter(MemoryUse.COLUMN_LOADS);
 
     private static final long MAX_COLUMN_BYTES = MemoryPool.HEAP.getHeapBytes() / 16;
 

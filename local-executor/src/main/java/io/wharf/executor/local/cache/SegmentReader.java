@@ -235,7 +235,11 @@ public final class SegmentReader {
         return index == null ? null : index.findPositions(keys, rowCount, maxCount);
     }
 
-    SegmentStructures<?> getStructures() {
+    SegmentData getData() {
+return data;
+}
+
+SegmentStructures<?> getStructures() {
         return structures;
     }
 }

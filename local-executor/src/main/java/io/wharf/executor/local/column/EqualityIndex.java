@@ -80,7 +80,11 @@ public final class EqualityIndex {
         return new IndexOrderDeletions(buckets.invertEntries(rowCount, store));
     }
 
-    /** Prefetches what {@link #findPositions} reads. */
+    public Positions getFirstBucket() {
+return buckets.getBucket(0);
+}
+
+/** Prefetches what {@link #findPositions} reads. */
     public void prefetchBucket(KeySet keys, int keyIndex, Prefetcher prefetcher) {
         buckets.prefetchBucket(Math.max(0, findBucketId(keys, keyIndex)), prefetcher);
     }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A BYTES column, or an OBJECT column in PostgreSQL's binary format. Few distinct values are stored as a dictionary. */
 final class PackedBytesColumn extends PackedColumn {
-    private final boolean boxed;
+    private static final int MAX_SMALL_DICTIONARY_BYTES = 16 << 10;
+
+private final boolean boxed;
     private final int entryCount;
     private final PackedLongs offsets;
     private final CheckedBuffer bytes;
@@ -88,7 +90,17 @@ final class PackedBytesColumn extends PackedColumn {
     }
 
     @Override
-    public void prefetchValue(int position, Prefetcher prefetcher) {
+    public boolean hasNarrowValues() {
+return codes != null && getDictionaryBytes() <= MAX_SMALL_DICTIONARY_BYTES;
+}
+
+@Override
+public long getDictionaryBytes() {
+return offsets.getLong(entryCount) + (long) Integer.BYTES * entryCount;
+}
+
+@Override
+public void prefetchValue(int position, Prefetcher prefetcher) {
         (codes == null ? offsets : codes).prefetchLong(position, prefetcher);
     }
 

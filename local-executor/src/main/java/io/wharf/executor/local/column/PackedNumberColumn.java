@@ -48,7 +48,12 @@ final class PackedNumberColumn extends PackedColumn {
     }
 
     @Override
-    public void prefetchValue(int position, Prefetcher prefetcher) {
+    public boolean hasNarrowValues() {
+return true;
+}
+
+@Override
+public void prefetchValue(int position, Prefetcher prefetcher) {
         slots.prefetchLong(position, prefetcher);
     }
 

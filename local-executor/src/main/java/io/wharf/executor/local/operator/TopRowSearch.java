@@ -1,5 +1,8 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
+import java.util.Set;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
@@ -47,7 +50,9 @@ final class TopRowSearch {
 
     private static final int SAMPLE_GROWTH = 8;
 
-    private final Pipeline pipeline;
+    private static final Set<TypeKind> TEMPORAL_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+private final Pipeline pipeline;
     private final ScanBudget budget;
     private final List<SortKey> keys;
     private final int limit;
@@ -144,7 +149,14 @@ final class TopRowSearch {
         }
 
         @Override
-        public int getLimit() {
+        public boolean mayStopEarly() {
+// Times and keys usually rise from file to file.
+TableDefinition table = pipeline.access().getScan().table();
+return keys.isEmpty() || (rankColumn != null && (TEMPORAL_KINDS.contains(rankColumn.type().kind()) || table.primaryKey().contains(table.columns().indexOf(rankColumn))));
+}
+
+@Override
+public int getLimit() {
             return limit;
         }
 

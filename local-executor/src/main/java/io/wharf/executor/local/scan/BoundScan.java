@@ -23,7 +23,7 @@ public record BoundScan(
 
     /** Returns this scan with {@code narrowed}, which already have their candidates. */
     BoundScan addSegments(List<SegmentScan> narrowed) {
-        Set<SegmentScan> narrowedSet = new HashSet<>(narrowed);
+        Set<SegmentScan> narrowedSet = Set.copyOf(narrowed);
         return new BoundScan(
                 Stream.concat(narrowed.stream(), segments.stream()).toList(),
                 selected -> Stream.concat(
@@ -37,7 +37,13 @@ public record BoundScan(
                 unprunedRowCount);
     }
 
-    /** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */
+    /** Like {@link #addSegments} for one, whose matches were found among {@code rowCount} rows. */
+BoundScan addSegment(SegmentScan narrowed, long rowCount) {
+BoundScan combined = addSegments(List.of(narrowed));
+return new BoundScan(combined.segments, combined.indexSearch, unprunedRowCount + rowCount);
+}
+
+/** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */
     public List<ZoneScan> listZones() {
         return listZones(segments);
     }
