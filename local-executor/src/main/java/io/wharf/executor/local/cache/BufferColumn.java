@@ -91,10 +91,10 @@ final class BufferColumn implements ColumnStructures {
             return index;
         }
         // Scanning the uncovered rows of a growing buffer is faster than waiting for another thread's build.
-if (!((MemoryRows) data).isSealed() && lock.isLocked()) {
-return index;
-}
-buildIfMissing(
+        if (!((MemoryRows) data).isSealed() && lock.isLocked()) {
+            return index;
+        }
+        buildIfMissing(
                 () -> index.getRowCount() < requiredRowCount,
                 () -> index = EqualityIndex.buildIndex(getValues(data), getZoneMap(data), BufferStore.HEAP));
         return index;

@@ -141,7 +141,7 @@ public final class ColumnCache implements AutoCloseable {
     public void close() {
         sweeper.shutdownNow();
         pools.close();
-tables.values().forEach(table -> table.listFileGroups().forEach(groups -> groups.removeGroups(Long.MAX_VALUE)));
+        tables.values().forEach(table -> table.listFileGroups().forEach(groups -> groups.removeGroups(Long.MAX_VALUE)));
         listFiles().forEach(FileStructures::evictColumns);
     }
 
@@ -187,16 +187,16 @@ tables.values().forEach(table -> table.listFileGroups().forEach(groups -> groups
     }
 
     /** Returns an allocation that evicts nothing, in the memory that suits {@code file}. Its user must close it. */
-ColumnStorage.Allocation createOptionalAllocation(DataFile file) {
-return storage.createAllocation(file, new ColumnStorage.AllocationOwner() {});
-}
+    ColumnStorage.Allocation createOptionalAllocation(DataFile file) {
+        return storage.createAllocation(file, new ColumnStorage.AllocationOwner() {});
+    }
 
-/** Returns whether the budgets leave room to keep optional allocations. */
-boolean hasOptionalCapacity() {
-return !storage.isHeapExceeded() && storage.getFreeDiskBytes() >= storage.getDiskCapacityBytes() / 8;
-}
+    /** Returns whether the budgets leave room to keep optional allocations. */
+    boolean hasOptionalCapacity() {
+        return !storage.isHeapExceeded() && storage.getFreeDiskBytes() >= storage.getDiskCapacityBytes() / 8;
+    }
 
-SegmentStructures<?> getStructures(MemoryRows rows) {
+    SegmentStructures<?> getStructures(MemoryRows rows) {
         return bufferStructures.get(rows.getBufferIdentity(), _ -> SegmentStructures.createForBuffer());
     }
 
@@ -259,14 +259,15 @@ SegmentStructures<?> getStructures(MemoryRows rows) {
         storage.updateDiskCapacity();
         evictor.evictColumns(ColumnEvictor.SCAN_PRIORITY, null);
         tables.values()
-                .removeIf(
-                        table -> table.getFiles().isEmpty() && table.listFileGroups().stream().allMatch(FileGroups::isEmpty) && !table.getUsage().isInUse());
+                .removeIf(table -> table.getFiles().isEmpty()
+                        && table.listFileGroups().stream().allMatch(FileGroups::isEmpty)
+                        && !table.getUsage().isInUse());
     }
 
     /** Evicts the files that have expired or were replaced. */
     private void sweepTable(TableCache table) {
         table.recordListedFiles();
-table.listFileGroups().forEach(FileGroups::sweepGroups);
+        table.listFileGroups().forEach(FileGroups::sweepGroups);
         for (FileStructures file : table.getFiles()) {
             file.decayLookupCount();
             long idleSeconds = getClockSeconds() - file.getLastUseSeconds();

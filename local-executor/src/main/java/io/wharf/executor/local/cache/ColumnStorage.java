@@ -59,7 +59,7 @@ final class ColumnStorage {
         /** Tries to close allocations of lower priority until the budgets hold. */
         default void evictOthers() {}
 
-default void recordWriteFailure() {}
+        default void recordWriteFailure() {}
 
         /** Evicts the column that has {@code allocation}, if it is still cached. */
         default void evictColumn(Allocation allocation) {}

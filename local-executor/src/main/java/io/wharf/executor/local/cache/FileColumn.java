@@ -139,7 +139,8 @@ final class FileColumn implements ColumnStructures {
 
     private IndexOrderDeletions buildIndexOrderDeletions() {
         IndexOrderDeletions built = index.getStructure().createDeletions(allocation);
-        allocation.addHeapBytes(IndexOrderDeletions.estimateHeapBytes(index.getStructure().getRowCount()));
+        allocation.addHeapBytes(
+                IndexOrderDeletions.estimateHeapBytes(index.getStructure().getRowCount()));
         return built;
     }
 

@@ -236,10 +236,10 @@ public final class SegmentReader {
     }
 
     SegmentData getData() {
-return data;
-}
+        return data;
+    }
 
-SegmentStructures<?> getStructures() {
+    SegmentStructures<?> getStructures() {
         return structures;
     }
 }

@@ -61,7 +61,7 @@ public final class TableCache {
     private final ColdLookups coldLookups;
     private final UnindexedScans unindexedScans = new UnindexedScans();
     private final TableUsage usage = new TableUsage();
-private final Map<ColumnDefinition, FileGroups> groupsByKeyColumn = new ConcurrentHashMap<>();
+    private final Map<ColumnDefinition, FileGroups> groupsByKeyColumn = new ConcurrentHashMap<>();
     private final Map<String, FileStructures> files = new ConcurrentHashMap<>();
     private final Cache<List<ColumnUse>, ScanLoadPolicy> loadPolicies = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_REQUEST_COUNT)
@@ -96,14 +96,14 @@ private final Map<ColumnDefinition, FileGroups> groupsByKeyColumn = new Concurre
     }
 
     public FileGroups getFileGroups(ColumnDefinition keyColumn) {
-return groupsByKeyColumn.computeIfAbsent(keyColumn, _ -> new FileGroups(cache, keyColumn, this::getStructures));
-}
+        return groupsByKeyColumn.computeIfAbsent(keyColumn, _ -> new FileGroups(cache, keyColumn, this::getStructures));
+    }
 
-Collection<FileGroups> listFileGroups() {
-return groupsByKeyColumn.values();
-}
+    Collection<FileGroups> listFileGroups() {
+        return groupsByKeyColumn.values();
+    }
 
-public SegmentReader openSegment(Segment segment) {
+    public SegmentReader openSegment(Segment segment) {
         return new SegmentReader(
                 segment,
                 switch (segment.data()) {

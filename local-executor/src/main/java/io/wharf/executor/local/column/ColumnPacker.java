@@ -16,7 +16,7 @@ public abstract class ColumnPacker implements ColumnConsumer {
 
     private static final int CHUNK_ROW_COUNT = 4096;
 
-private final SqlType type;
+    private final SqlType type;
     private final BitSet nullFlags = new BitSet();
     private int size;
 
@@ -39,21 +39,25 @@ private final SqlType type;
     }
 
     /** Returns one column in the heap with the values of all {@code parts}. */
-public static Result concatenateColumns(List<StoredColumn> parts) {
-ColumnSource source = packer -> {
-for (StoredColumn part : parts) {
-for (int start = 0; start < part.size(); start += CHUNK_ROW_COUNT) {
-if (!packer.addValues(part.readRange(start, Math.min(part.size(), start + CHUNK_ROW_COUNT)))) {
-return false;
-}
-}
-}
-return true;
-};
-return packColumn(parts.getFirst().getType(), parts.stream().mapToInt(StoredColumn::size).sum(), source, BufferStore.HEAP);
-}
+    public static Result concatenateColumns(List<StoredColumn> parts) {
+        ColumnSource source = packer -> {
+            for (StoredColumn part : parts) {
+                for (int start = 0; start < part.size(); start += CHUNK_ROW_COUNT) {
+                    if (!packer.addValues(part.readRange(start, Math.min(part.size(), start + CHUNK_ROW_COUNT)))) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        };
+        return packColumn(
+                parts.getFirst().getType(),
+                parts.stream().mapToInt(StoredColumn::size).sum(),
+                source,
+                BufferStore.HEAP);
+    }
 
-abstract Result finishColumn(BufferStore store);
+    abstract Result finishColumn(BufferStore store);
 
     final SqlType getType() {
         return type;

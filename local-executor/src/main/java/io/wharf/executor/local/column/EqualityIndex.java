@@ -81,10 +81,10 @@ public final class EqualityIndex {
     }
 
     public Positions getFirstBucket() {
-return buckets.getBucket(0);
-}
+        return buckets.getBucket(0);
+    }
 
-/** Prefetches what {@link #findPositions} reads. */
+    /** Prefetches what {@link #findPositions} reads. */
     public void prefetchBucket(KeySet keys, int keyIndex, Prefetcher prefetcher) {
         buckets.prefetchBucket(Math.max(0, findBucketId(keys, keyIndex)), prefetcher);
     }

@@ -29,11 +29,11 @@ public final class IndexOrderDeletions {
     }
 
     /** It retains one mask in each order. */
-public static long estimateHeapBytes(int rowCount) {
-return 2L * rowCount / Byte.SIZE;
-}
+    public static long estimateHeapBytes(int rowCount) {
+        return 2L * rowCount / Byte.SIZE;
+    }
 
-/**
+    /**
      * Returns {@code deletions} by entry number, before {@code testCount} rows are tested. Returns null until such tests by position have
      * cost as much as the translation.
      */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class PackedBytesColumn extends PackedColumn {
     private static final int MAX_SMALL_DICTIONARY_BYTES = 16 << 10;
 
-private final boolean boxed;
+    private final boolean boxed;
     private final int entryCount;
     private final PackedLongs offsets;
     private final CheckedBuffer bytes;
@@ -91,16 +91,16 @@ private final boolean boxed;
 
     @Override
     public boolean hasNarrowValues() {
-return codes != null && getDictionaryBytes() <= MAX_SMALL_DICTIONARY_BYTES;
-}
+        return codes != null && getDictionaryBytes() <= MAX_SMALL_DICTIONARY_BYTES;
+    }
 
-@Override
-public long getDictionaryBytes() {
-return offsets.getLong(entryCount) + (long) Integer.BYTES * entryCount;
-}
+    @Override
+    public long getDictionaryBytes() {
+        return offsets.getLong(entryCount) + (long) Integer.BYTES * entryCount;
+    }
 
-@Override
-public void prefetchValue(int position, Prefetcher prefetcher) {
+    @Override
+    public void prefetchValue(int position, Prefetcher prefetcher) {
         (codes == null ? offsets : codes).prefetchLong(position, prefetcher);
     }
 

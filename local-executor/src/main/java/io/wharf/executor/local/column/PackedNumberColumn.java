@@ -49,11 +49,11 @@ final class PackedNumberColumn extends PackedColumn {
 
     @Override
     public boolean hasNarrowValues() {
-return true;
-}
+        return true;
+    }
 
-@Override
-public void prefetchValue(int position, Prefetcher prefetcher) {
+    @Override
+    public void prefetchValue(int position, Prefetcher prefetcher) {
         slots.prefetchLong(position, prefetcher);
     }
 

@@ -116,16 +116,16 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn, In
     }
 
     /** Returns whether the values are numbers, or codes of a small dictionary. */
-public boolean hasNarrowValues() {
-return false;
-}
+    public boolean hasNarrowValues() {
+        return false;
+    }
 
-/** Returns the size of what a {@link #copyInIndexOrder} shares with this column. */
-public long getDictionaryBytes() {
-return 0;
-}
+    /** Returns the size of what a {@link #copyInIndexOrder} shares with this column. */
+    public long getDictionaryBytes() {
+        return 0;
+    }
 
-/** Prefetches the first load of the value at {@code position}. */
+    /** Prefetches the first load of the value at {@code position}. */
     public void prefetchValue(int position, Prefetcher prefetcher) {}
 
     /** As {@link ValueIds#gatherIds}. */

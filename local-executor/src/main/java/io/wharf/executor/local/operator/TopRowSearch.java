@@ -1,10 +1,9 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.data.TableDefinition;
-import io.wharf.data.TypeKind;
-import java.util.Set;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.LongVector;
@@ -28,6 +27,7 @@ import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class TopRowSearch {
 
     private static final Set<TypeKind> TEMPORAL_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
-private final Pipeline pipeline;
+    private final Pipeline pipeline;
     private final ScanBudget budget;
     private final List<SortKey> keys;
     private final int limit;
@@ -150,13 +150,17 @@ private final Pipeline pipeline;
 
         @Override
         public boolean mayStopEarly() {
-// Times and keys usually rise from file to file.
-TableDefinition table = pipeline.access().getScan().table();
-return keys.isEmpty() || (rankColumn != null && (TEMPORAL_KINDS.contains(rankColumn.type().kind()) || table.primaryKey().contains(table.columns().indexOf(rankColumn))));
-}
+            // Times and keys usually rise from file to file.
+            TableDefinition table = pipeline.access().getScan().table();
+            return keys.isEmpty()
+                    || (rankColumn != null
+                            && (TEMPORAL_KINDS.contains(rankColumn.type().kind())
+                                    || table.primaryKey()
+                                            .contains(table.columns().indexOf(rankColumn))));
+        }
 
-@Override
-public int getLimit() {
+        @Override
+        public int getLimit() {
             return limit;
         }
 

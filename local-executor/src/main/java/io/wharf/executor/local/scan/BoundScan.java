@@ -1,7 +1,6 @@
 package io.wharf.executor.local.scan;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -38,12 +37,12 @@ public record BoundScan(
     }
 
     /** Like {@link #addSegments} for one, whose matches were found among {@code rowCount} rows. */
-BoundScan addSegment(SegmentScan narrowed, long rowCount) {
-BoundScan combined = addSegments(List.of(narrowed));
-return new BoundScan(combined.segments, combined.indexSearch, unprunedRowCount + rowCount);
-}
+    BoundScan addSegment(SegmentScan narrowed, long rowCount) {
+        BoundScan combined = addSegments(List.of(narrowed));
+        return new BoundScan(combined.segments, combined.indexSearch, unprunedRowCount + rowCount);
+    }
 
-/** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */
+    /** Returns disjoint zones that hold all matching rows. Each call searches the indexes. */
     public List<ZoneScan> listZones() {
         return listZones(segments);
     }

@@ -10,8 +10,8 @@ public interface FirstRowConsumer {
 
     int getLimit();
 
-/** Returns whether a few segments are likely to yield all first rows. */
-boolean mayStopEarly();
+    /** Returns whether a few segments are likely to yield all first rows. */
+    boolean mayStopEarly();
 
     /** Takes rows that sort after all earlier ones, and returns whether the limit is reached. */
     boolean addZones(List<ZoneScan> zones);

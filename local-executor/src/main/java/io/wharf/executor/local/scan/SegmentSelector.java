@@ -1,7 +1,5 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.cache.GroupSearch;
-import io.wharf.executor.local.cache.FileGroups;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -9,6 +7,8 @@ import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.cache.ColdFile;
 import io.wharf.executor.local.cache.ColumnUse;
+import io.wharf.executor.local.cache.FileGroups;
+import io.wharf.executor.local.cache.GroupSearch;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.cache.TableCache.SegmentRows;
@@ -64,8 +64,11 @@ record SegmentSelector(
     private record ProbeResult(IndexProbe probe, Positions positions) {}
 
     /** Unless {@code mayOmitAddresses}, the rows of the result have their addresses. */
-BoundScan selectSegments(
-            List<IndexProbe> probes, boolean mayOmitAddresses, List<IndexAccess> storedIndexes, @Nullable FirstRowConsumer firstRows) {
+    BoundScan selectSegments(
+            List<IndexProbe> probes,
+            boolean mayOmitAddresses,
+            List<IndexAccess> storedIndexes,
+            @Nullable FirstRowConsumer firstRows) {
         List<KeyFilter> filters = new ArrayList<>(probes.size());
         for (IndexProbe probe : probes) {
             if (probe instanceof IndexProbe.Keys keys) {
@@ -78,11 +81,12 @@ BoundScan selectSegments(
         }
         List<IndexProbe> columnProbes = listColumnProbes(probes);
         List<ColumnUse> uses = listUses(columnProbes);
-        ColumnRange key = mayOmitAddresses && storedIndexes.isEmpty() && probes.size() == 1 ? findGroupingKey(firstRows) : null;
-if (key != null) {
-return selectByFileGroups(key, uses, columnProbes);
-}
-List<Segment> segments =
+        ColumnRange key =
+                mayOmitAddresses && storedIndexes.isEmpty() && probes.size() == 1 ? findGroupingKey(firstRows) : null;
+        if (key != null) {
+            return selectByFileGroups(key, uses, columnProbes);
+        }
+        List<Segment> segments =
                 tryPruneSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
         if (segments != null && (storedIndexes.isEmpty() || cache.fitsInCache(uses, countFileRows(segments)))) {
             return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
@@ -97,38 +101,47 @@ List<Segment> segments =
     }
 
     /** Returns the equality by which groups of files can serve this scan, or null. A scan that may stop after a few files needs none. */
-private @Nullable ColumnRange findGroupingKey(@Nullable FirstRowConsumer firstRows) {
-int segmentCount = table.getSegments().size();
-if (segmentCount < FileGroups.MIN_FILE_COUNT || segmentCount > FileGroups.MAX_SEGMENT_COUNT) {
-return null;
-}
-ColumnRange key = null;
-for (ColumnRange range : ranges) {
-key = range.isSingleValue() ? range : key;
-}
-return firstRows != null && firstRows.mayStopEarly() ? null : key;
-}
+    private @Nullable ColumnRange findGroupingKey(@Nullable FirstRowConsumer firstRows) {
+        int segmentCount = table.getSegments().size();
+        if (segmentCount < FileGroups.MIN_FILE_COUNT || segmentCount > FileGroups.MAX_SEGMENT_COUNT) {
+            return null;
+        }
+        ColumnRange key = null;
+        for (ColumnRange range : ranges) {
+            key = range.isSingleValue() ? range : key;
+        }
+        return firstRows != null && firstRows.mayStopEarly() ? null : key;
+    }
 
-private BoundScan selectByFileGroups(ColumnRange key, List<ColumnUse> uses, List<IndexProbe> probes) {
-FileGroups groups = cache.getFileGroups(key.column());
-GroupSearch search = groups.startSearch(table, key.minimum());
-SegmentRows rows = null;
-if (search != null) {
-ranges.forEach(range -> search.addRange(range.column(), range.minimum(), range.maximum()));
-rows = search.readRows(valueUses, getMaxGatheredRowCount());
-}
-List<SegmentReader> readers = openSegments(search == null ? Objects.requireNonNull(tryPruneSegments(Integer.MAX_VALUE)) : pruneSegments(search.getRemainingSegments()));
-groups.recordVisits(readers, valueUses);
-BoundScan scan = scanReaders(readers, uses, probes, probes, List.of(), null);
-return search == null || rows == null ? scan : scan.addSegment(new SegmentScan(rows.reader(), List.of(), Positions.of(rows.positions())), search.getSearchedRowCount());
-}
+    private BoundScan selectByFileGroups(ColumnRange key, List<ColumnUse> uses, List<IndexProbe> probes) {
+        FileGroups groups = cache.getFileGroups(key.column());
+        GroupSearch search = groups.startSearch(table, key.minimum());
+        SegmentRows rows = null;
+        if (search != null) {
+            ranges.forEach(range -> search.addRange(range.column(), range.minimum(), range.maximum()));
+            rows = search.readRows(valueUses, getMaxGatheredRowCount());
+        }
+        List<SegmentReader> readers = openSegments(
+                search == null
+                        ? Objects.requireNonNull(tryPruneSegments(Integer.MAX_VALUE))
+                        : pruneSegments(search.getRemainingSegments()));
+        groups.recordVisits(readers, valueUses);
+        BoundScan scan = scanReaders(readers, uses, probes, probes, List.of(), null);
+        return search == null || rows == null
+                ? scan
+                : scan.addSegment(
+                        new SegmentScan(rows.reader(), List.of(), Positions.of(rows.positions())),
+                        search.getSearchedRowCount());
+    }
 
-private List<Segment> pruneSegments(List<Segment> segments) {
-Predicate<StatisticsSource> mayMatch = bindFileTest();
-return segments.stream().filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file)).toList();
-}
+    private List<Segment> pruneSegments(List<Segment> segments) {
+        Predicate<StatisticsSource> mayMatch = bindFileTest();
+        return segments.stream()
+                .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
+                .toList();
+    }
 
-private static long countFileRows(List<Segment> segments) {
+    private static long countFileRows(List<Segment> segments) {
         long rowCount = 0;
         for (Segment segment : segments) {
             rowCount += segment.data() instanceof DataFile file ? file.getRowCount() : 0;

@@ -175,7 +175,11 @@ public final class TableAccess {
         }
         List<IndexProbe> probes = filter.bindProbes(ranges, extraProbe, execution);
         return createSelector(ranges, execution)
-                .selectSegments(probes, scan.rowAddress() == null, IndexReader.hasRuns(getTable(execution)) ? storedIndexes.get() : List.of(), firstRows);
+                .selectSegments(
+                        probes,
+                        scan.rowAddress() == null,
+                        IndexReader.hasRuns(getTable(execution)) ? storedIndexes.get() : List.of(),
+                        firstRows);
     }
 
     private SegmentSelector createSelector(List<ColumnRange> ranges, Execution execution) {

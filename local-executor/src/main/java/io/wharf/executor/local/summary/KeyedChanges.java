@@ -2,10 +2,13 @@ package io.wharf.executor.local.summary;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.scan.TableAccess;
+import io.wharf.executor.local.vector.Buckets;
+import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
@@ -14,10 +17,10 @@ import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableDifference.SegmentPositions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,28 +28,43 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The recent differences of a table, sorted by one column. The summaries of single values of that column share them, so that each
+ * The recent differences of a table, partitioned by one column. The summaries of single values of that column share them, so that each
  * reads only its own changed rows. Thread-safe.
  */
 final class KeyedChanges {
-    private static final int BYTES_PER_ROW = 20;
-    private static final int MAX_STEP_ROW_COUNT = 8 * SummaryVersions.MAX_NEAR_ROW_COUNT;
+    private static final int BYTES_PER_ROW = 24;
+    private static final int MAX_STEP_ROW_COUNT = 32 * SummaryVersions.MAX_NEAR_ROW_COUNT;
+
+    private static final Duration MAX_APPEND_WAIT = Duration.ofMillis(200);
+
+    /** Their offsets fit in the CPU cache. */
+    private static final int MAX_BUCKET_COUNT = 1 << 14;
 
     /** Covers the time between two sweeps of an idle summary. */
     private static final long RETENTION_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A step has at least this fraction of the rows from which a difference uses the steps. */
-    private static final int STEP_SIZE_DIVISOR = 2;
+    private static final int STEP_SIZE_DIVISOR = 4;
 
-    /** Positions of {@code segments}, in the order of their {@code values}. Each of {@code references} has a segment's index in its high half, and a position in its low half. */
+    /** Positions of {@code segments}, their {@code values}, and hash buckets of those. Each of {@code references} has a segment's index in its high half, and a position in its low half. */
     @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
-    private record SortedRows(List<Segment> segments, long[] values, long[] references) {
+    private record HashedRows(List<Segment> segments, long[] values, long[] references, Buckets buckets) {
+        static int findBucketId(long value, int rowCount) {
+            return Vectors.hashLong(value) & (countBuckets(rowCount) - 1);
+        }
+
+        static int countBuckets(int rowCount) {
+            return Integer.highestOneBit(Math.clamp(rowCount, 1, MAX_BUCKET_COUNT));
+        }
+
         void collectPositions(long value, List<SegmentPositions> output) {
-            int index = Arrays.binarySearch(values, value);
-            while (index > 0 && values[index - 1] == value) {
-                index--;
-            }
-            for (int previousSegment = -1; index >= 0 && index < values.length && values[index] == value; index++) {
+            int bucketId = findBucketId(value, values.length);
+            int previousSegment = -1;
+            for (int entry = buckets.getStart(bucketId); entry < buckets.getEnd(bucketId); entry++) {
+                int index = buckets.getIndexes()[entry];
+                if (values[index] != value) {
+                    continue;
+                }
                 int segmentIndex = (int) (references[index] >>> Integer.SIZE);
                 if (segmentIndex != previousSegment) {
                     output.add(new SegmentPositions(segments.get(segmentIndex), new IntArrayList()));
@@ -62,8 +80,8 @@ final class KeyedChanges {
             TableSnapshot table,
             long version,
             long minValue,
-            SortedRows added,
-            SortedRows removed,
+            HashedRows added,
+            HashedRows removed,
             long creationNanos) {}
 
     private final RollupSource source;
@@ -93,9 +111,10 @@ final class KeyedChanges {
     TableDifference findDifference(
             DatabaseSnapshot origin, long value, long minValue, long rowCount, Execution execution) {
         DatabaseSnapshot target = execution.getContext().snapshot();
-        List<Step> covered = steps.stream()
-                .filter(step -> step.version >= origin.getVersion() && step.version <= target.getVersion())
-                .toList();
+        List<Step> known = steps;
+        int startIndex = countStepsBefore(known, origin.getVersion());
+        List<Step> covered =
+                known.subList(startIndex, Math.max(startIndex, countStepsBefore(known, target.getVersion() + 1)));
         if (covered.size() < 2
                 || covered.stream().skip(1).anyMatch(step -> step.minValue > minValue)
                 || TableDifference.estimateRowCount(source.getTable(origin), covered.getFirst().table)
@@ -115,13 +134,24 @@ final class KeyedChanges {
         return new TableDifference(added, removed);
     }
 
-    /** Appends the committed snapshot of {@code execution} if it is many rows after the last step, unless another thread is appending. */
+    private static int countStepsBefore(List<Step> known, long version) {
+        int index = Collections.binarySearch(Lists.transform(known, Step::version), version);
+        return index < 0 ? -index - 1 : index;
+    }
+
+    /**
+     * Appends the committed snapshot of {@code execution} if it is many rows after the last step. It waits for another thread's step only
+     * if that is large, as after a bulk write, whose whole difference every summary would otherwise search.
+     */
     void recordSnapshot(long minValue, Execution execution) {
         if (minValue < requestedMinValue.get()) {
             requestedMinValue.accumulateAndGet(minValue, Math::min);
         }
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
-        if (isDue(snapshot) && appendLock.tryLock()) {
+        if (isDue(snapshot)
+                && (appendLock.tryLock()
+                        || (countNewRows(snapshot) > SummaryVersions.MAX_NEAR_ROW_COUNT
+                                && Uninterruptibles.tryLockUninterruptibly(appendLock, MAX_APPEND_WAIT)))) {
             try {
                 if (isDue(snapshot)) {
                     appendStep(snapshot, RollupSource.forkExecution(execution, snapshot));
@@ -133,19 +163,23 @@ final class KeyedChanges {
     }
 
     private boolean isDue(DatabaseSnapshot snapshot) {
+        return steps.isEmpty() || countNewRows(snapshot) >= Math.max(1, minRowCount / STEP_SIZE_DIVISOR);
+    }
+
+    private long countNewRows(DatabaseSnapshot snapshot) {
         List<Step> known = steps;
-        return known.isEmpty()
-                || (snapshot.getVersion() > known.getLast().version
-                        && TableDifference.countWrittenRows(source.getTable(snapshot))
-                                        - TableDifference.countWrittenRows(known.getLast().table)
-                                >= minRowCount / STEP_SIZE_DIVISOR);
+        return known.isEmpty() || snapshot.getVersion() <= known.getLast().version
+                ? 0
+                : TableDifference.countWrittenRows(source.getTable(snapshot))
+                        - TableDifference.countWrittenRows(known.getLast().table);
     }
 
     private void appendStep(DatabaseSnapshot snapshot, Execution execution) {
         TableSnapshot table = source.getTable(snapshot);
         List<Step> extended = new ArrayList<>(steps);
         TableDifference difference = extended.isEmpty()
-                        || TableDifference.estimateRowCount(extended.getLast().table, table) > MAX_STEP_ROW_COUNT
+                        || TableDifference.estimateRowCount(extended.getLast().table, table)
+                                > Math.min(maxRowCount, MAX_STEP_ROW_COUNT)
                 ? null
                 : TableDifference.findDifference(extended.getLast().table, table);
         if (difference == null || RowSummarizer.countRows(difference.added()) > MAX_STEP_ROW_COUNT) {
@@ -158,8 +192,8 @@ final class KeyedChanges {
                 table,
                 snapshot.getVersion(),
                 minValue,
-                sortRows(access, difference.added(), execution),
-                sortRows(access, difference.removed(), execution),
+                hashRows(access, difference.added(), execution),
+                hashRows(access, difference.removed(), execution),
                 System.nanoTime()));
         while (extended.size() > 1 && countRows(extended) > maxRowCount) {
             extended.removeFirst();
@@ -168,9 +202,10 @@ final class KeyedChanges {
     }
 
     /** A NULL counts as 0, which only adds rows that the summary's own condition rejects. */
-    private SortedRows sortRows(TableAccess access, List<SegmentPositions> changed, Execution execution) {
-        LongArrayList values = new LongArrayList();
-        LongArrayList references = new LongArrayList();
+    private HashedRows hashRows(TableAccess access, List<SegmentPositions> changed, Execution execution) {
+        int rowCount = (int) RowSummarizer.countRows(changed);
+        LongArrayList values = new LongArrayList(rowCount);
+        LongArrayList references = new LongArrayList(rowCount);
         for (int segmentIndex = 0; segmentIndex < changed.size(); segmentIndex++) {
             IntArrayList positions = changed.get(segmentIndex).positions();
             for (TableCache.SegmentRows rows : access.admitPositions(List.of(changed.get(segmentIndex)), execution)) {
@@ -184,12 +219,13 @@ final class KeyedChanges {
                 }
             }
         }
-        SortedRows sorted = new SortedRows(
+        int[] bucketIds = new int[values.size()];
+        Arrays.setAll(bucketIds, index -> HashedRows.findBucketId(values.getLong(index), bucketIds.length));
+        return new HashedRows(
                 changed.stream().map(SegmentPositions::segment).toList(),
                 values.toLongArray(),
-                references.toLongArray());
-        LongArrays.radixSort(sorted.values, sorted.references);
-        return sorted;
+                references.toLongArray(),
+                new Buckets(bucketIds, HashedRows.countBuckets(bucketIds.length)));
     }
 
     private static long countRows(List<Step> counted) {

@@ -142,25 +142,29 @@ class StoredColumnTest {
     }
 
     @Test
-void findsRangesInUnalignedSlices() {
-Random random = new Random(5);
-for (int shift = 0; shift < Long.SIZE; shift++) {
-List<@Nullable Object> values = new ArrayList<>();
-for (int index = 0; index < 300; index++) {
-values.add(shift % 2 == 0 && random.nextInt(9) == 0 ? null : random.nextLong() >> shift);
-}
-StoredColumn column = StoredColumn.compressVector(ColumnVector.of(SqlType.BIGINT, values), DIRECT);
-for (int round = 0; round < 50; round++) {
-int start = random.nextInt(values.size());
-int end = random.nextInt(start, values.size() + 1);
-long minimum = random.nextLong() >> shift;
-long maximum = Math.max(minimum, round % 3 == 0 ? Long.MAX_VALUE : random.nextLong() >> shift);
-assertThat(column.findInRange(start, end, minimum, maximum).toIntArray()).isEqualTo(IntStream.range(start, end).filter(index -> values.get(index) instanceof Long value && value >= minimum && value <= maximum).toArray());
-}
-}
-}
+    void findsRangesInUnalignedSlices() {
+        Random random = new Random(5);
+        for (int shift = 0; shift < Long.SIZE; shift++) {
+            List<@Nullable Object> values = new ArrayList<>();
+            for (int index = 0; index < 300; index++) {
+                values.add(shift % 2 == 0 && random.nextInt(9) == 0 ? null : random.nextLong() >> shift);
+            }
+            StoredColumn column = StoredColumn.compressVector(ColumnVector.of(SqlType.BIGINT, values), DIRECT);
+            for (int round = 0; round < 50; round++) {
+                int start = random.nextInt(values.size());
+                int end = random.nextInt(start, values.size() + 1);
+                long minimum = random.nextLong() >> shift;
+                long maximum = Math.max(minimum, round % 3 == 0 ? Long.MAX_VALUE : random.nextLong() >> shift);
+                assertThat(column.findInRange(start, end, minimum, maximum).toIntArray())
+                        .isEqualTo(IntStream.range(start, end)
+                                .filter(index ->
+                                        values.get(index) instanceof Long value && value >= minimum && value <= maximum)
+                                .toArray());
+            }
+        }
+    }
 
-@Test
+    @Test
     void readsTheSameValuesInIndexOrder() {
         Random random = new Random(4);
         List<@Nullable Long> keys = random.longs(ROW_COUNT, -1, 9)
