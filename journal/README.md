@@ -86,6 +86,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Distributed scans](distributed-scans.md)
 - [Exchanges](exchanges.md)
 - [Ad-hoc queries on one node](ad-hoc-queries.md)
+- [Approximate aggregates](approximate-aggregates.md)
 
 ## SQL
 

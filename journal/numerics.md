@@ -70,3 +70,9 @@ longer overflows. The least `numeric(38, 20)` is now encoded too, because no tex
 
 On 4 million small values in the general executor, this raised the CPU time of a grouped `sum` by 20 to 28%, and that of a comparison with a `bigint` by 37%.
 A running `sum` of 300,000 rows went from 0.25 to 0.48 s. File statistics could show when the additional parts are needless.
+
+## One aggregate for a sum
+
+`sum` of a plain `numeric` was six native aggregates and a Java finisher, about 1.5 kB of SQL for each call. `NumericSumCallbacks` replaces them with one aggregate that reads the
+struct's fields in place. Its state has 192 bits for `value` and three decimal limbs for `excess`, and DuckDB can spill it. Longer addends go to a `BigDecimal` in the heap,
+which removed the limit of 76 fractional digits. The SQL of TPC-DS Q66 went from 137 to 85 kB. File statistics, the other option, would not have covered computed arguments.

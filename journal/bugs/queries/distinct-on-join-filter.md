@@ -36,3 +36,5 @@ We read these parts of DuckDB 2.0.0's `src/optimizer`, and compared a query for 
 | `column_lifetime` | It only drops columns after their last use, with the same exceptions |
 
 `subquery_comparisons.sql` of `DifferentialTest` has the two new cases.
+
+DuckDB 2.0.1 fixed `join_filter_pushdown`, and it is [enabled again](../../ad-hoc-queries.md#join-filters).

@@ -8,6 +8,7 @@ import static io.wharf.duckdb.NativeFunction.DISCONNECT;
 import static io.wharf.duckdb.NativeFunction.EXECUTE_PENDING;
 import static io.wharf.duckdb.NativeFunction.INTERRUPT;
 import static io.wharf.duckdb.NativeFunction.PENDING_ERROR;
+import static io.wharf.duckdb.NativeFunction.PENDING_EXECUTE_TASK;
 import static io.wharf.duckdb.NativeFunction.PENDING_PREPARED;
 import static io.wharf.duckdb.NativeFunction.PENDING_PREPARED_STREAMING;
 import static io.wharf.duckdb.NativeFunction.PREPARE;
@@ -24,8 +25,10 @@ import io.wharf.data.vector.RowStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * concurrently with another method. SQL can fail with a chosen SQLSTATE by calling {@code error('22012:message')}.
  */
 public final class DuckDbConnection implements AutoCloseable {
+    // Values of duckdb_pending_state.
+    private static final int RESULT_NOT_READY = 1;
+    private static final int NO_TASKS_AVAILABLE = 3;
+
+    private static final long TASK_POLL_NANOS = 50_000;
+
     private final long handle;
     private final long connectionId;
     private final NativeThreads threads;
@@ -87,6 +96,15 @@ public final class DuckDbConnection implements AutoCloseable {
                 abortQuery(result);
             }
         };
+    }
+
+    /**
+     * As {@link #query}, for a SELECT statement. DuckDB plans a prepared statement again at its start, so this passes {@code sql} as a parameter,
+     * which it plans only then.
+     */
+    public RowStream querySelect(String sql, List<SqlType> types) {
+        return query(
+                "FROM query(decode(CAST($1 AS BLOB)))", types, checkSql(sql).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Appends rows to the table named {@code table}, whose columns are those of {@code rows}. */
@@ -204,6 +222,7 @@ public final class DuckDbConnection implements AutoCloseable {
                     // Starting the execution has cleared DuckDB's own flag.
                     INTERRUPT.call(handle);
                 }
+                runTasks(pending);
                 result.fillResult(address -> EXECUTE_PENDING.call(pending, address));
             } finally {
                 DESTROY_PENDING.call(pendingPointer.address());
@@ -212,10 +231,26 @@ public final class DuckDbConnection implements AutoCloseable {
         }
     }
 
+    /** Works on a query until it has rows, ends or fails. DuckDB's own loop spins on a mutex while only other threads have tasks. */
+    private static void runTasks(long pending) {
+        while (true) {
+            int state = (int) PENDING_EXECUTE_TASK.call(pending);
+            if (state == NO_TASKS_AVAILABLE) {
+                LockSupport.parkNanos(TASK_POLL_NANOS);
+            } else if (state != RESULT_NOT_READY) {
+                return;
+            }
+        }
+    }
+
     private static long allocateSql(Arena arena, String sql) {
+        return arena.allocateFrom(checkSql(sql)).address();
+    }
+
+    private static String checkSql(String sql) {
         if (sql.indexOf('\0') >= 0) {
             throw new WharfException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "SQL text contains the byte 0x00");
         }
-        return arena.allocateFrom(sql).address();
+        return sql;
     }
 }

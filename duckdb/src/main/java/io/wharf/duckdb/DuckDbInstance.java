@@ -13,6 +13,7 @@ import com.google.common.reflect.Reflection;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.FloatAggregate;
+import io.wharf.data.Sketch;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -22,6 +23,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** A sandboxed in-memory DuckDB database. Thread-safe. All failures are {@link WharfException}s. */
 public final class DuckDbInstance implements AutoCloseable {
@@ -50,6 +52,7 @@ public final class DuckDbInstance implements AutoCloseable {
             connection.execute(settings.formatSetupSql());
             DuckDbRelation.registerTableFunction(connection.getHandle());
             PercentileFunction.registerFunction(connection.getHandle());
+            new NumericSumCallbacks().registerFunction(connection.getHandle(), NumericSumCallbacks.FUNCTION_NAME);
         } catch (RuntimeException exception) {
             instance.close();
             throw exception;
@@ -89,9 +92,18 @@ public final class DuckDbInstance implements AutoCloseable {
 
     /** Makes {@code aggregate} callable as {@code name} on all connections. Its callbacks stay allocated until the process exits. */
     public void registerAggregate(String name, FloatAggregate aggregate) {
+        registerCallbacks(name, new FloatCallbacks(aggregate));
+    }
+
+    /** As {@link #registerAggregate}, for an aggregate that returns a serialized sketch of its argument. */
+    public void registerSketchAggregate(String name, SqlType argumentType, Supplier<Sketch> factory) {
+        registerCallbacks(name, new SketchCallbacks(argumentType, factory));
+    }
+
+    private void registerCallbacks(String name, AggregateCallbacks callbacks) {
         try (DuckDbConnection connection = connect()) {
             synchronized (functionContexts) {
-                new AggregateCallbacks(aggregate).registerFunction(connection.getHandle(), name);
+                callbacks.registerFunction(connection.getHandle(), name);
             }
         }
     }

@@ -22,6 +22,8 @@ final class OptimizerRules {
             "filter_pushdown",
             "grouping_sets",
             "in_clause",
+            // Sound from version 2.0.1 on, which stops at DISTINCT ON, limits and the nullable side of a join.
+            "join_filter_pushdown",
             "join_order",
             // Sound only without its scan filter, which the printed sort keys prevent.
             "top_n",

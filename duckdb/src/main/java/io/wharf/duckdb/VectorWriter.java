@@ -330,7 +330,7 @@ final class VectorWriter {
         return value.setScale(decimalType.scale(), RoundingMode.UNNECESSARY);
     }
 
-    private static void writeWideValue(long data, int index, long firstWord, long lastWord) {
+    static void writeWideValue(long data, int index, long firstWord, long lastWord) {
         MEMORY.set(JAVA_LONG_UNALIGNED, data + WIDE_VALUE_BYTES * index, firstWord);
         MEMORY.set(JAVA_LONG_UNALIGNED, data + WIDE_VALUE_BYTES * index + 8, lastWord);
     }

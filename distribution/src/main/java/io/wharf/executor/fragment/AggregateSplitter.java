@@ -7,6 +7,7 @@ import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.NumericTypes;
+import io.wharf.sql.function.SketchAggregates;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
@@ -75,8 +76,12 @@ public final class AggregateSplitter {
             case "count", "grouping" -> true;
             case "sum" -> getArgumentKind(call) != TypeKind.REAL;
             case "avg" -> getArgumentKind(call) != TypeKind.REAL && getArgumentKind(call) != TypeKind.INTERVAL;
-            default -> SELF_COMBINING_NAMES.contains(call.function().name());
+            default -> SELF_COMBINING_NAMES.contains(call.function().name()) || returnsSketch(call);
         };
+    }
+
+    private static boolean returnsSketch(Plan.AggregateCall call) {
+        return SketchAggregates.findFactory(call.function()) != null;
     }
 
     Plan createPartialPlan(Plan input) {
@@ -106,7 +111,13 @@ public final class AggregateSplitter {
         return switch (name) {
             case "count" -> combineCounts(call);
             case "avg" -> combineAverages(call);
-            default -> castValue(combineParts(call, name, name), call.symbol().type());
+            default ->
+                castValue(
+                        combineParts(
+                                call,
+                                name,
+                                returnsSketch(call) ? SketchAggregates.getUnionName(call.function()) : name),
+                        call.symbol().type());
         };
     }
 

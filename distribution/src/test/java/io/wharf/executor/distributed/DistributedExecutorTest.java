@@ -124,6 +124,8 @@ class DistributedExecutorTest {
                 "SELECT status, flag, grouping(status, flag), count(*), avg(weight) FROM facts GROUP BY CUBE (status, flag)",
                 "SELECT status, count(*) FROM facts WHERE quantity + 1 < 0 GROUP BY ROLLUP (status)",
                 "SELECT DISTINCT status, shipped FROM facts",
+                "SELECT status, approx_count_distinct(id), approx_count_distinct(note) FROM facts GROUP BY ROLLUP (status)",
+                "SELECT approx_percentile(weight, 0.3) FILTER (WHERE id % 499 = 0), approx_count_distinct(id) FILTER (WHERE id < 0) FROM facts",
                 "SELECT DISTINCT ON (status) status, note FROM facts WHERE quantity = 3 ORDER BY status, id",
                 "SELECT id, sum(price) OVER (PARTITION BY flag ORDER BY id) FROM facts WHERE quantity = 3",
                 "SELECT id, id FROM facts WHERE quantity = 3 UNION SELECT id, tier FROM customers",

@@ -106,7 +106,9 @@ final class NodeConnection {
         inputs = new QueryInputs(worker, node, query);
         current.setFunctionContext(inputs);
         current.setOrderPreserved(orderPreserved);
-        result = current.query(query.sql(), query.types());
+        result = query.sql().startsWith("EXPLAIN")
+                ? current.query(query.sql(), query.types())
+                : current.querySelect(query.sql(), query.types());
     }
 
     private WorkerMessage.Rows fetchRows() {

@@ -10,6 +10,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.sql.function.FloatAggregates;
 import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.SketchAggregates;
 import io.wharf.table.cache.BlockChecksums;
 import io.wharf.table.cache.ScannedFile;
 import java.io.ByteArrayInputStream;
@@ -52,6 +53,9 @@ public final class QueryWorker {
                 List.of(),
                 settings.idlePriority()));
         FloatAggregates.registerAll(instance::registerAggregate);
+        for (SketchAggregates.Variant variant : SketchAggregates.listVariants()) {
+            instance.registerSketchAggregate(variant.duckDbName(), variant.argumentType(), variant.factory());
+        }
     }
 
     public static void main(String[] arguments) throws IOException {

@@ -16,6 +16,7 @@ import io.wharf.sql.function.AsciiFunctions;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.ScalarFunction;
 import io.wharf.sql.function.SequenceFunctions;
+import io.wharf.sql.function.SketchAggregates;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fallibility;
@@ -95,12 +96,15 @@ final class CallBinder {
             return functions.expandScalar(match);
         }
         String name = resolveName(call);
-        if (name.chars().noneMatch(Character::isLetter) && !context.isInStoredText()) {
+        if ((name.chars().noneMatch(Character::isLetter) && !context.isInStoredText())
+                || name.startsWith(SketchAggregates.INTERNAL_PREFIX)) {
             // Operators are in the same registry, under their symbols.
             throw new WharfException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
         }
         CallModifiers modifiers = Objects.requireNonNullElse(call.modifiers(), CallModifiers.NONE);
-        if (modifiers.window() != null) {
+        if (SketchAggregates.isApproximate(name)) {
+            return bindApproximateCall(name, call, modifiers);
+        } else if (modifiers.window() != null) {
             return rebindJsonbExtreme(name, call, bindWindowCall(name, call, modifiers, modifiers.window()));
         } else if (FunctionCatalog.isWindowFunction(name)) {
             throw modifiers.withinGroup()
@@ -132,6 +136,25 @@ final class CallBinder {
                 List.of(new ExpressionSyntax.TypeCast(call.arguments().getFirst(), SqlType.TEXT, call.offset())),
                 call.modifiers()));
         return createFunctionCall("wharf_jsonb_array_" + name, List.of(texts));
+    }
+
+    /** See {@link SketchAggregates}. Calls that differ only in their later arguments share a sketch. */
+    private Expression bindApproximateCall(String name, FunctionCall call, CallModifiers modifiers) {
+        int argumentCount = call.arguments().size();
+        if (argumentCount != SketchAggregates.getArgumentCount(name)) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "function %s with %d arguments does not exist".formatted(name, argumentCount));
+        }
+        String internalName = SketchAggregates.getInternalName(name);
+        FunctionCall sketchCall = new FunctionCall(call.name(), call.arguments().subList(0, 1), call.modifiers());
+        List<Expression> arguments = new ArrayList<>();
+        arguments.add(
+                modifiers.window() == null
+                        ? bindAggregateCall(internalName, sketchCall, modifiers)
+                        : bindWindowCall(internalName, sketchCall, modifiers, modifiers.window()));
+        arguments.addAll(binder.bindAll(call.arguments().subList(1, argumentCount)));
+        return createFunctionCall(internalName, arguments);
     }
 
     private Expression bindPlainCall(String name, FunctionCall call) {
@@ -301,7 +324,7 @@ final class CallBinder {
         List<SortExpression> orderBy = sortKeys;
         AggregateFunction function =
                 resolveAggregate(binder.getWholeRows().selectFunction(name, call.arguments()), arguments, modifiers);
-        List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
+        List<Expression> coerced = coerceAggregateArguments(arguments, function);
         if (modifiers.distinct()) {
             coerced.forEach(argument -> Comparisons.checkComparable(argument.type(), false));
             if (!orderBy.stream().allMatch(key -> arguments.contains(key.expression()))) {
@@ -395,6 +418,17 @@ final class CallBinder {
         return function;
     }
 
+    /** An aggregate that returns a sketch has one overload for the numerics of all scales. */
+    private List<Expression> coerceAggregateArguments(List<Expression> arguments, AggregateFunction function) {
+        List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
+        boolean needsCast = SketchAggregates.findFactory(function) != null
+                && coerced.getFirst().type().kind() == TypeKind.NUMERIC
+                && !coerced.getFirst().type().equals(SqlType.NUMERIC);
+        return needsCast
+                ? List.of(new Expression.Cast(SqlType.NUMERIC, coerced.getFirst(), CastContext.IMPLICIT))
+                : coerced;
+    }
+
     private static @Nullable Expression bindFilter(CallModifiers modifiers, ExpressionBinder filterBinder) {
         return modifiers.filter() == null ? null : filterBinder.bindCondition(modifiers.filter(), "FILTER");
     }
@@ -439,7 +473,7 @@ final class CallBinder {
         Expression result = clause.windows()
                 .addCall(
                         function,
-                        coercions.coerceArguments(arguments, function.argumentTypes()).stream()
+                        coerceAggregateArguments(arguments, function).stream()
                                 .map(argument -> guardArgument(argument, filter))
                                 .toList(),
                         filter,

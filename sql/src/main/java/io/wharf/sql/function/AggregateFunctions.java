@@ -190,7 +190,7 @@ final class AggregateFunctions {
         return Intervals.addIntervals(lower, Intervals.scaleInterval(difference, field -> field * (position % 1)));
     }
 
-    private static void checkFraction(double fraction) {
+    static void checkFraction(double fraction) {
         if (!(fraction >= 0 && fraction <= 1)) {
             throw new WharfException(
                     SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");

@@ -69,6 +69,7 @@ public final class FunctionCatalog {
         JsonFunctions.defineAll(SCALARS, AGGREGATES, SET_COLUMNS);
         AggregateFunctions.defineAll(AGGREGATES);
         StatisticalAggregates.defineAll(AGGREGATES);
+        SketchAggregates.defineAll(SCALARS, AGGREGATES);
         WindowFunctions.defineAll(WINDOW_FUNCTIONS);
         SetFunctions.defineAll(SET_COLUMNS);
     }
@@ -225,7 +226,8 @@ public final class FunctionCatalog {
         String message = isOperator
                 ? "operator " + problem + ": " + (types.size() > 1 ? typeNames.getFirst() + " " : "") + name + " "
                         + typeNames.getLast()
-                : "function " + name + "(" + String.join(", ", typeNames) + ") " + problem;
+                : "function " + name.replace(SketchAggregates.INTERNAL_PREFIX, "") + "(" + String.join(", ", typeNames)
+                        + ") " + problem;
         throw new WharfException(
                         candidates.isEmpty() ? SqlState.UNDEFINED_FUNCTION : SqlState.AMBIGUOUS_FUNCTION, message)
                 .withHint("You might need to add explicit type casts.");

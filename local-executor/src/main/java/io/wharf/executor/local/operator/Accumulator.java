@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.FloatAggregate;
 import io.wharf.data.Numerics;
+import io.wharf.data.Sketch;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.Values;
@@ -15,6 +16,7 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.function.AggregateFunction;
 import io.wharf.sql.function.FloatAggregates;
+import io.wharf.sql.function.SketchAggregates;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -47,6 +49,10 @@ abstract class Accumulator {
                 yield resultType.kind() == TypeKind.DOUBLE ? () -> new DoubleSum(average) : null;
             }
             default -> {
+                Supplier<Sketch> sketchFactory = SketchAggregates.findFactory(function);
+                if (sketchFactory != null) {
+                    yield () -> new SketchAccumulator(sketchFactory);
+                }
                 FloatAggregate aggregate = FloatAggregates.findAggregate(function);
                 yield aggregate != null && aggregate.getArgumentCount() == 1
                         ? () -> new FloatAccumulator(aggregate)

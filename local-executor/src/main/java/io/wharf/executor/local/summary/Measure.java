@@ -1,10 +1,12 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.data.Sketch;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.vector.Vectors;
+import io.wharf.sql.function.SketchAggregates;
 import io.wharf.sql.plan.Plan;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Supplier;
@@ -41,7 +43,10 @@ abstract class Measure {
             }
             case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
                 isFloat ? () -> new FloatMeasure(name) : null;
-            default -> null;
+            default -> {
+                Supplier<Sketch> sketchFactory = SketchAggregates.findFactory(call.function());
+                yield sketchFactory == null ? null : () -> new SketchMeasure(sketchFactory);
+            }
         };
         if (factory == null || !call.distinct()) {
             return factory;

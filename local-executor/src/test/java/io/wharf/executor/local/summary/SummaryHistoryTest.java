@@ -34,6 +34,8 @@ class SummaryHistoryTest {
             SELECT status, min(created), max(created), min(id), max(note), min(weight), bool_and(flag) FROM facts WHERE {time} GROUP BY 1
             SELECT min(id), max(id), round(max(amount), 2), max(quantity) FROM facts
             SELECT status, count(*), sum(price) FROM facts GROUP BY 1
+            SELECT status, approx_count_distinct(id), approx_count_distinct(note), approx_count_distinct(price) FROM facts WHERE {time} GROUP BY 1
+            SELECT approx_count_distinct(amount), approx_percentile(weight, 0.9) FILTER (WHERE id % 499 = 0) FROM facts
             SELECT status, count(DISTINCT customer), sum(DISTINCT quantity), count(DISTINCT amount) FROM facts WHERE {time} GROUP BY 1
             SELECT count(DISTINCT note), count(DISTINCT id / 10) FILTER (WHERE flag) FROM facts WHERE {ids}
             SELECT count(*) FILTER (WHERE flag), sum(100 / quantity) FILTER (WHERE quantity > 0) FROM facts WHERE {time}
