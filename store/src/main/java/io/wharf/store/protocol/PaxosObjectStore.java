@@ -148,9 +148,8 @@ public class PaxosObjectStore implements ObjectStore {
     /** One quorum read serves all ranges. */
     @Override
     public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
-        // While the entry is absent, a hedged read finds a replica that responds.
-        Chosen recent = recentRecords.asMap().remove(key);
-        if (recent != null) {
+        Chosen recent = recentRecords.getIfPresent(key);
+if (recent != null) {
             List<ByteString> contents = readFirstRanges(recent, ranges, RECENT_REPLICA_TIMEOUT_NANOS);
             if (contents.size() == ranges.size()) {
                 return Optional.of(contents);
@@ -296,8 +295,10 @@ public class PaxosObjectStore implements ObjectStore {
             }
             if (contents.size() == ranges.size()
                     && chosen.shard().getEnvironment().getTimeNanos() - startNanos < RECENT_REPLICA_TIMEOUT_NANOS / 2) {
-                recentRecords.put(blob.getKey().toStringUtf8(), chosen);
-            }
+                recentRecords.put(blob.getKey().toStringUtf8(), chosen); } else {
+// The next quorum read finds a replica that responds.
+recentRecords.invalidate(blob.getKey().toStringUtf8());
+}
             return contents;
         } finally {
             shortReadPermits.release(permitCount);

@@ -221,11 +221,11 @@ public final class ColumnCache implements AutoCloseable {
         return fitsInHeap(file, sizeBytes) || hasFreeDiskCapacity(sizeBytes);
     }
 
-    boolean fitsWhenEmpty(long rowCount, long rowBytes) {
-        return rowCount <= ColumnStorage.MAX_HEAP_ROW_COUNT || rowCount * rowBytes <= storage.getDiskCapacityBytes();
-    }
+    long countCacheableRows(long rowBytes) {
+return ColumnStorage.MAX_HEAP_ROW_COUNT + storage.getDiskCapacityBytes() / rowBytes;
+}
 
-    boolean hasFreeDiskCapacity(long sizeBytes) {
+boolean hasFreeDiskCapacity(long sizeBytes) {
         return sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
     }
 

@@ -131,16 +131,16 @@ public final class TableCache {
 
     /** Returns whether the cache could hold {@code uses} for the whole table. Otherwise only the files that are read most are worth a load. */
     boolean fitsInCache(List<ColumnUse> uses) {
-        return fitsInCache(uses, recentRowCount);
+        return recentRowCount <= countCacheableRows(uses);
     }
 
-    /** Returns whether an empty cache could hold {@code uses} for {@code rowCount} rows. */
-    public boolean fitsInCache(List<ColumnUse> uses, long rowCount) {
+    /** Returns for how many rows an empty cache could hold {@code uses}. */
+public long countCacheableRows(List<ColumnUse> uses) {
         long rowBytes = 0;
         for (ColumnUse use : uses) {
             rowBytes += use.estimateRowBytes();
         }
-        return cache.fitsWhenEmpty(rowCount, rowBytes);
+        return cache.countCacheableRows(Math.max(1, rowBytes));
     }
 
     private static void countLookup(SegmentReader reader) {

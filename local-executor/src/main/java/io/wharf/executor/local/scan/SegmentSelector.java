@@ -86,18 +86,12 @@ record SegmentSelector(
         if (key != null) {
             return selectByFileGroups(key, uses, columnProbes);
         }
-        List<Segment> segments =
-                tryPruneSegments(storedIndexes.isEmpty() ? Integer.MAX_VALUE : MAX_CACHED_SEARCH_FILE_COUNT);
-        if (segments != null && (storedIndexes.isEmpty() || cache.fitsInCache(uses, countFileRows(segments)))) {
+        List<Segment> segments = storedIndexes.isEmpty() ? table.selectSegments(bindFileTest()) : trySelectCacheableSegments(uses);
+        if (segments != null) {
             return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
         }
-        BoundScan scan = new StoredIndexSelector(this, storedIndexes, probes)
-                .trySelectRows(segments == null ? table.getRowCount() : countFileRows(segments), firstRows);
-        if (scan != null) {
-            return scan;
-        }
-        segments = segments != null ? segments : Objects.requireNonNull(tryPruneSegments(Integer.MAX_VALUE));
-        return scanReaders(openSegments(segments), uses, probes, columnProbes, List.of(), null);
+        BoundScan scan = new StoredIndexSelector(this, storedIndexes, probes).trySelectRows(table.getRowCount(), firstRows);
+        return scan != null ? scan : scanReaders(openSegments(table.selectSegments(bindFileTest())), uses, probes, columnProbes, List.of(), null);
     }
 
     /** Returns the equality by which groups of files can serve this scan, or null. A scan that may stop after a few files needs none. */
@@ -123,7 +117,7 @@ record SegmentSelector(
         }
         List<SegmentReader> readers = openSegments(
                 search == null
-                        ? Objects.requireNonNull(tryPruneSegments(Integer.MAX_VALUE))
+                        ? table.selectSegments(bindFileTest())
                         : pruneSegments(search.getRemainingSegments()));
         groups.recordVisits(readers, valueUses);
         BoundScan scan = scanReaders(readers, uses, probes, probes, List.of(), null);
@@ -139,14 +133,6 @@ record SegmentSelector(
         return segments.stream()
                 .filter(segment -> !(segment.data() instanceof DataFile file) || mayMatch.test(file))
                 .toList();
-    }
-
-    private static long countFileRows(List<Segment> segments) {
-        long rowCount = 0;
-        for (Segment segment : segments) {
-            rowCount += segment.data() instanceof DataFile file ? file.getRowCount() : 0;
-        }
-        return rowCount;
     }
 
     private BoundScan scanReaders(
@@ -192,13 +178,29 @@ record SegmentSelector(
                 execution.getContext().session().getTimeZone());
     }
 
-    /** Returns the segments that statistics do not exclude. Returns null, without visiting all, if they are about {@code maxCount} or more. */
-    private @Nullable List<Segment> tryPruneSegments(int maxCount) {
+    /** Returns the segments that statistics do not exclude. Returns null, without visiting all, if they are too many or the cache cannot hold their {@code uses}. */
+    private @Nullable List<Segment> trySelectCacheableSegments(List<ColumnUse> uses) {
         Predicate<StatisticsSource> mayMatch = bindFileTest();
-        int[] matchCount = {0};
-        List<Segment> segments = table.selectSegments(
-                files -> matchCount[0] < maxCount && mayMatch.test(files) && ++matchCount[0] < maxCount);
-        return matchCount[0] == maxCount ? null : segments;
+        var test = new Predicate<StatisticsSource>() {
+            long remainingRowCount = cache.countCacheableRows(uses);
+            int remainingMatchCount = MAX_CACHED_SEARCH_FILE_COUNT;
+
+            boolean isWithinLimits() {
+                return remainingRowCount >= 0 && remainingMatchCount > 0;
+            }
+
+            @Override
+            public boolean test(StatisticsSource files) {
+                if (!isWithinLimits() || !mayMatch.test(files)) {
+                    return false;
+                }
+                remainingMatchCount--;
+                remainingRowCount -= files instanceof DataFile file ? file.getRowCount() : 0;
+                return true;
+            }
+        };
+        List<Segment> segments = table.selectSegments(test);
+        return test.isWithinLimits() ? segments : null;
     }
 
     private List<SegmentReader> openSegments(List<Segment> segments) {
