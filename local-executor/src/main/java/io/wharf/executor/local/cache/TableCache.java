@@ -114,11 +114,11 @@ public final class TableCache {
 
     /**
      * Records a scan of {@code readers}, and returns those that lack some of {@code uses}. The structures of a scan that {@code hasStoredIndex}
-     * are optional, so in a full cache they have only the priority of lookups.
+     * are optional, so they have only the priority of lookups unless the cache has room for the whole table.
      */
     public List<ColdFile> listColdFiles(
             TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, boolean hasStoredIndex) {
-        ColumnDemand demand = usage.createDemand(uses, !hasStoredIndex || cache.hasFreeDiskCapacity(0));
+        ColumnDemand demand = usage.createDemand(uses, !hasStoredIndex || (cache.hasFreeDiskCapacity(0) && table.getRowCount() <= countCacheableRows(uses)));
         if (!demand.isScan()) {
             readers.forEach(TableCache::countLookup);
         }

@@ -59,7 +59,10 @@ record SegmentSelector(
     /** A stored index is faster than the cached indexes of more files. */
     private static final int MAX_CACHED_SEARCH_FILE_COUNT = 2048;
 
-    private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
+    /** A query with a limit reads few values of its columns, so it prefers a stored index once they would take this part of the cache. */
+private static final int LIMIT_CACHE_DIVISOR = 4;
+
+private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
 
     private record ProbeResult(IndexProbe probe, Positions positions) {}
 
@@ -86,7 +89,7 @@ record SegmentSelector(
         if (key != null) {
             return selectByFileGroups(key, uses, columnProbes);
         }
-        List<Segment> segments = storedIndexes.isEmpty() ? table.selectSegments(bindFileTest()) : trySelectCacheableSegments(uses);
+        List<Segment> segments = storedIndexes.isEmpty() ? table.selectSegments(bindFileTest()) : trySelectSegments(cache.countCacheableRows(uses) / (firstRows == null ? 1 : LIMIT_CACHE_DIVISOR));
         if (segments != null) {
             return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
         }
@@ -178,11 +181,11 @@ record SegmentSelector(
                 execution.getContext().session().getTimeZone());
     }
 
-    /** Returns the segments that statistics do not exclude. Returns null, without visiting all, if they are too many or the cache cannot hold their {@code uses}. */
-    private @Nullable List<Segment> trySelectCacheableSegments(List<ColumnUse> uses) {
+    /** Returns the segments that statistics do not exclude. Returns null, without visiting all, if they are too many or their files have over {@code maxFileRowCount} rows. */
+    private @Nullable List<Segment> trySelectSegments(long maxFileRowCount) {
         Predicate<StatisticsSource> mayMatch = bindFileTest();
         var test = new Predicate<StatisticsSource>() {
-            long remainingRowCount = cache.countCacheableRows(uses);
+            long remainingRowCount = maxFileRowCount;
             int remainingMatchCount = MAX_CACHED_SEARCH_FILE_COUNT;
 
             boolean isWithinLimits() {
