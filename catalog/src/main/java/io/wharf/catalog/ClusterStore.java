@@ -1,5 +1,9 @@
 package io.wharf.catalog;
 
+import io.wharf.store.AsyncRangeReader;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
@@ -21,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The objects of one cluster. Requests fail with {@link StoreUnavailableException} while the storage has another
  * {@link ClusterIdentity} or has lost it, so a process that outlives its cluster's storage serves nothing.
  */
-public final class ClusterStore implements ObjectStore {
+public final class ClusterStore implements ObjectStore, AsyncRangeReader {
     /** A request is sent, and its result is returned, only if the storage had the identity at most this long before. */
     public static final Duration CONFIRMATION_VALIDITY = Duration.ofSeconds(3);
 
@@ -118,7 +122,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public boolean getFile(String key, Path targetFile) {
+public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+return !mismatched && ticker.read() - confirmedAtNanos < BACKGROUND_CONFIRMATION_AGE.toNanos() * 2 && storage instanceof AsyncRangeReader reader && reader.tryStartRead(qualifyKey(key), ranges, callback);
+}
+
+@Override public boolean getFile(String key, Path targetFile) {
         return runRequest(() -> storage.getFile(qualifyKey(key), targetFile));
     }
 

@@ -1,5 +1,9 @@
 package io.wharf.catalog;
 
+import io.wharf.store.AsyncRangeReader;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.store.DataKeys;
@@ -16,7 +20,7 @@ import java.util.function.Function;
  * A cluster's objects in the log store and its {@link DataBucket}. New data objects go to the bucket once one is attached. Older
  * ones move there by a copy and then a delete, so reads and listings, which ask the log store first, never miss one.
  */
-public record SplitStore(ObjectStore logStore, DataBucket bucket) implements ObjectStore {
+public record SplitStore(ObjectStore logStore, DataBucket bucket) implements ObjectStore, AsyncRangeReader {
     /** A checkpoint that the bucket does not accept stays in the log store, because an owner refuses commits without checkpoints. */
     @Override
     public String putObject(String key, ByteString content) {
@@ -67,7 +71,11 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
     }
 
     @Override
-    public boolean getFile(String key, Path targetFile) {
+public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+return logStore instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
+}
+
+@Override public boolean getFile(String key, Path targetFile) {
         return logStore.getFile(key, targetFile)
                 || findBucket(key).map(store -> store.getFile(key, targetFile)).orElse(false);
     }

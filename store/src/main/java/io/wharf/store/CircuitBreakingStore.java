@@ -1,5 +1,8 @@
 package io.wharf.store;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.common.FatalErrors;
@@ -19,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Fails requests at once while the store has answered none for a timeout, instead of letting each wait for its own. It
  * probes the store from half of that timeout on, and passes requests again after the first answer. Throttling is an answer.
  */
-public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
+public final class CircuitBreakingStore implements ObjectStore, AsyncRangeReader, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CircuitBreakingStore.class);
     private static final String PROBE_KEY = "catalog/absent";
     private static final int TICKS_PER_TIMEOUT = 30;
@@ -102,7 +105,11 @@ public final class CircuitBreakingStore implements ObjectStore, AutoCloseable {
     }
 
     @Override
-    public boolean getFile(String key, Path targetFile) {
+public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+return isAvailable() && store instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
+}
+
+@Override public boolean getFile(String key, Path targetFile) {
         return runRequest(() -> store.getFile(key, targetFile));
     }
 

@@ -27,7 +27,7 @@ public enum MemoryUse {
     RELOADED_ROWS(Kind.SESSION, 25, "unflushed rows that were read back from disk"),
     JOIN_WINDOWS(Kind.SESSION, 12, "the source rows of key joins"),
     EXCHANGE_BUFFERS(Kind.SESSION, 8, "the rows that distributed queries exchange"),
-    PAGE_READS(Kind.SESSION, 2, "pages that are being decoded"),
+    PAGE_READS(Kind.SESSION, 4, "pages that are being decoded"),
     READ_AHEAD(Kind.SESSION, 4, "blocks that are being fetched ahead of scans"),
     PEER_READS(Kind.SESSION, 3, "blocks that are being read for other nodes"),
     BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),

@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import io.wharf.store.proto.Reply;
+
 import com.google.protobuf.ByteString;
 import io.wharf.store.ByteRanges;
 import io.wharf.store.proto.BlobBlocks;
@@ -94,16 +96,23 @@ public final class BlobDownload {
      * none after a failure, and one from a replica of an earlier release.
      */
     public List<BlobBlocks> tryReadChunks(List<BlobBlocks> chunks, long timeoutNanos) {
-        Request.Builder request = shard.createRequest().setBulkGroup(group).setReadBlocks(chunks.getFirst());
-        chunks.stream()
-                .skip(1)
-                .forEach(chunk -> request.addFurtherBlocksBuilder()
-                        .setFirstBlock(chunk.getFirstBlock())
-                        .setBlockCount(chunk.getBlockCount()));
-        exchange.sendRequest(List.of(sourceNode), request.build(), 0);
-        Response response = exchange.takeResponse(shard.getEnvironment().getTimeNanos() + timeoutNanos);
-        ByteString data = response != null && response.isOk() ? response.reply().getData() : ByteString.EMPTY;
-        List<BlobBlocks> results = new ArrayList<>();
+        exchange.sendRequest(List.of(sourceNode), createRequest(shard, group, chunks), 0);
+Response response = exchange.takeResponse(shard.getEnvironment().getTimeNanos() + timeoutNanos);
+return response == null ? List.of() : verifyChunks(chunks, response.reply());
+}
+
+static Request createRequest(ShardClient shard, String group, List<BlobBlocks> chunks) {
+Request.Builder request = shard.createRequest().setBulkGroup(group).setReadBlocks(chunks.getFirst());
+for (BlobBlocks chunk : chunks.subList(1, chunks.size())) {
+ request.addFurtherBlocksBuilder().setFirstBlock(chunk.getFirstBlock()).setBlockCount(chunk.getBlockCount());
+}
+return request.build();
+}
+
+/** Returns the leading {@code chunks} for which {@code reply} has intact data, with that data. */
+static List<BlobBlocks> verifyChunks(List<BlobBlocks> chunks, Reply reply) {
+ByteString data = reply.getCode() == Reply.Code.OK ? reply.getData() : ByteString.EMPTY;
+List<BlobBlocks> results = new ArrayList<>();
         int offset = 0;
         for (BlobBlocks chunk : chunks) {
             BlobBlocks result = chunk.toBuilder()

@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import io.wharf.store.ChecksumOutput;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.proto.BlobBlocks;

@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import io.wharf.store.AsyncRangeReader;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -34,7 +36,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@link ObjectStore} over the replication protocol, in any {@link Environment}. */
-public class PaxosObjectStore implements ObjectStore {
+public class PaxosObjectStore implements ObjectStore, AsyncRangeReader {
     /** Larger content is a blob, which travels as bulk traffic and outside consensus. */
     public static final int MAX_INLINE_BYTES = 64 << 10;
 
@@ -55,7 +57,7 @@ public class PaxosObjectStore implements ObjectStore {
     private static final long RECENT_REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final int MAX_RECENT_RECORD_COUNT = 10_000;
 
-    /** The records of blobs whose last range read was fast, by key. The next one needs no quorum. */
+    /** The records of blobs whose last range read succeeded, by key. The next one needs no quorum. */
     private final Cache<String, Chosen> recentRecords =
             CacheBuilder.newBuilder().maximumSize(MAX_RECENT_RECORD_COUNT).build();
 
@@ -71,7 +73,10 @@ public class PaxosObjectStore implements ObjectStore {
     private final Semaphore downloadPermits = new Semaphore(6, true);
     private final Semaphore shortReadPermits = new Semaphore(16 * BlobFormat.CHUNK_BLOCK_COUNT, true);
 
-    /** Creates a client whose bulk traffic counts against the share of {@code group}. */
+    /** The reads that a paused node leaves unanswered must not hold the permits of their repetitions. */
+private final Semaphore asyncReadPermits = new Semaphore(64 * BlobFormat.CHUNK_BLOCK_COUNT);
+
+/** Creates a client whose bulk traffic counts against the share of {@code group}. */
     public PaxosObjectStore(ShardRouter router, String group) {
         this.environment = router.getEnvironment();
         this.router = router;
@@ -159,7 +164,22 @@ if (recent != null) {
     }
 
     @Override
-    public boolean getFile(String key, Path targetFile) {
+public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+Chosen recent = recentRecords.getIfPresent(key);
+ List<BlobBlocks> chunks = recent == null ? List.of() : selectChunks(recent, ranges);
+ int permitCount = countShortReadPermits(chunks);
+ if (recent == null || chunks.isEmpty() || !(environment instanceof RpcEnvironment network) || !asyncReadPermits.tryAcquire(permitCount)) {
+   return false;
+ }
+ network.sendRequest(recent.node(), BlobDownload.createRequest(recent.shard(), group, chunks), reply -> {
+   asyncReadPermits.release(permitCount);
+   List<ByteString> contents = sliceRanges(BlobDownload.verifyChunks(chunks, reply), ranges);
+   callback.accept(contents.size() == ranges.size() ? contents : null);
+ });
+ return true;
+}
+
+@Override public boolean getFile(String key, Path targetFile) {
         return readObject(key, 0, chosen -> copyToFile(chosen, targetFile) ? targetFile : null)
                 .isPresent();
     }
@@ -263,7 +283,26 @@ if (recent != null) {
 
     /** Returns the contents of as many leading {@code ranges} of a blob as one request yields. It sends none unless all fit in one. */
     private List<ByteString> readFirstRanges(Chosen chosen, List<Range> ranges, long timeoutNanos) {
-        BlobBlocks blob = BlobFormat.describeBlob(
+List<BlobBlocks> chunks = selectChunks(chosen, ranges);
+if (chunks.isEmpty()) { return List.of(); }
+int permitCount = countShortReadPermits(chunks);
+shortReadPermits.acquireUninterruptibly(permitCount);
+try {
+  List<ByteString> contents = sliceRanges(new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node()).tryReadChunks(chunks, timeoutNanos), ranges);
+  String key = chosen.record().getKey().toStringUtf8();
+  if (contents.size() == ranges.size()) {
+    recentRecords.put(key, chosen);
+  } else {
+    // The next quorum read finds a replica that responds.
+    recentRecords.invalidate(key);
+  }
+  return contents;
+} finally { shortReadPermits.release(permitCount); }
+}
+
+/** Returns the blocks of each of {@code ranges}, or none unless they are in a blob and fit in one request. */
+private static List<BlobBlocks> selectChunks(Chosen chosen, List<Range> ranges) {
+BlobBlocks blob = BlobFormat.describeBlob(
                 chosen.record().getKey(), chosen.record().getValue());
         List<BlobBlocks> chunks = new ArrayList<>();
         int blockCount = 0;
@@ -278,34 +317,24 @@ if (recent != null) {
             chunks.add(BlobFormat.selectChunk(blob, firstBlock, endBlock));
             blockCount += chunks.getLast().getBlockCount();
         }
-        if (blob.getBlobId().isEmpty() || chunks.isEmpty()) {
-            return List.of();
-        }
-        int permitCount = Math.max(MIN_SHORT_READ_PERMIT_COUNT, blockCount);
-        shortReadPermits.acquireUninterruptibly(permitCount);
-        try {
-            List<ByteString> contents = new ArrayList<>();
-            long startNanos = chosen.shard().getEnvironment().getTimeNanos();
-            for (BlobBlocks chunk : new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
-                    .tryReadChunks(chunks, timeoutNanos)) {
-                Range range = ranges.get(contents.size());
-                contents.add(BlobFormat.sliceContent(chunk)
-                        .substring((int) (range.offset() % BlobFormat.BLOCK_BYTES))
-                        .substring(0, range.length()));
-            }
-            if (contents.size() == ranges.size()
-                    && chosen.shard().getEnvironment().getTimeNanos() - startNanos < RECENT_REPLICA_TIMEOUT_NANOS / 2) {
-                recentRecords.put(blob.getKey().toStringUtf8(), chosen); } else {
-// The next quorum read finds a replica that responds.
-recentRecords.invalidate(blob.getKey().toStringUtf8());
+        return blob.getBlobId().isEmpty() ? List.of() : chunks;
 }
-            return contents;
-        } finally {
-            shortReadPermits.release(permitCount);
-        }
-    }
 
-    private @Nullable ByteString readRange(Chosen chosen, long offset, int length) {
+private static int countShortReadPermits(List<BlobBlocks> chunks) {
+return Math.max(MIN_SHORT_READ_PERMIT_COUNT, chunks.stream().mapToInt(BlobBlocks::getBlockCount).sum());
+}
+
+/** Returns, from each of {@code chunks}, the range with the same index. */
+private static List<ByteString> sliceRanges(List<BlobBlocks> chunks, List<Range> ranges) {
+List<ByteString> contents = new ArrayList<>(chunks.size());
+for (BlobBlocks chunk : chunks) {
+ Range range = ranges.get(contents.size());
+ contents.add(ByteRanges.sliceContent(BlobFormat.sliceContent(chunk), range.offset() % BlobFormat.BLOCK_BYTES, range.length()));
+}
+return contents;
+}
+
+private @Nullable ByteString readRange(Chosen chosen, long offset, int length) {
         Value value = chosen.record().getValue();
         int byteCount = ByteRanges.clampLength(value.getSizeBytes(), offset, length);
         if (value.getBlobId().isEmpty() || byteCount == 0) {

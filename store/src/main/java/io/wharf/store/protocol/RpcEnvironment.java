@@ -1,5 +1,7 @@
 package io.wharf.store.protocol;
 
+import java.util.function.Consumer;
+
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.wharf.common.rpc.RpcClient;
@@ -103,7 +105,22 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
         bulkTransport.close();
     }
 
-    private Connections createConnections(InetSocketAddress address) {
+    /** Passes the reply to {@code callback}, which must not block. A transport failure is a reply with the code UNREACHABLE. */
+void sendRequest(int node, Request request, Consumer<Reply> callback) {
+sendPayload(node, request.toByteString(), request.hasBulkGroup(), callback);
+}
+
+private void sendPayload(int node, ByteString payload, boolean isBulk, Consumer<Reply> callback) {
+Connections connections = connectionsByNode.get(node);
+if (connections == null || System.nanoTime() - connections.reconnectTimeNanos().get() < 0) {
+callback.accept(Reply.getDefaultInstance());
+return;
+}
+var _ = (isBulk ? connections.bulk() : connections.votes()).callMethod(REQUEST_METHOD_ID, payload, CALL_TIMEOUT)
+.whenComplete((reply, failure) -> callback.accept(decodeReply(node, connections, reply, failure)));
+}
+
+private Connections createConnections(InetSocketAddress address) {
         return new Connections(
                 voteTransport.createClient(address),
                 bulkTransport.createBulkClient(address),
@@ -149,20 +166,11 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
             ByteString payload = request.toByteString();
 
             for (int node : nodes) {
-                Connections connections = connectionsByNode.get(node);
-                if (connections == null
-                        || System.nanoTime() - connections.reconnectTimeNanos().get() < 0) {
-                    responses.add(new Response(node, tag, Reply.getDefaultInstance()));
-                    continue;
-                }
-                var _ = (request.hasBulkGroup() ? connections.bulk() : connections.votes())
-                        .callMethod(REQUEST_METHOD_ID, payload, CALL_TIMEOUT)
-                        .whenComplete((reply, failure) ->
-                                responses.add(new Response(node, tag, decodeReply(node, connections, reply, failure))));
-            }
-        }
+sendPayload(node, payload, request.hasBulkGroup(), reply -> responses.add(new Response(node, tag, reply)));
+}
+}
 
-        @Override
+@Override
         public @Nullable Response takeResponse(long deadlineNanos) {
             try {
                 return responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

@@ -1,5 +1,8 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -92,7 +95,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         transfers.getStatistics().recordRead(Math.min(object.getSizeBytes(), Blocks.countBytes(missing)));
         BlockContents contents = new BlockContents();
         for (int index = missing.nextSetBit(0); index >= 0; index = missing.nextSetBit(index + 1)) {
-            byte[] block = heapBlocks.findBlock(new BlockKey(object.getKey(), index));
+            ByteString block = heapBlocks.findBlock(new BlockKey(object.getKey(), index));
             if (block != null) {
                 contents.addBlock(index, block);
                 missing.clear(index);
@@ -123,10 +126,10 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         for (int rank = 0; rank < ranges.size(); rank++) {
             int index = Blocks.getIndex(ranges.get(rank).offset());
             if (intact.get(index)) {
-                contents.addBlock(index, targets.get(rank).array());
-                heapBlocks.addBlock(
-                        new BlockKey(cached.getKey(), index), targets.get(rank).array());
-            }
+                ByteString block = UnsafeByteOperations.unsafeWrap(targets.get(rank).array());
+contents.addBlock(index, block);
+heapBlocks.offerBlock(new BlockKey(cached.getKey(), index), block);
+}
         }
         return intact;
     }
@@ -356,12 +359,9 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         boolean readsLargeObject =
                 !ObjectTrailer.hasTrailer(object) && object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES;
         return BlockChecksums.readChecksums(object, range -> {
-            List<ByteBuffer> contents =
-                    List.of(ByteBuffer.wrap(FutureResults.awaitResult(transfers.startDownload(object, List.of(range)))
-                            .getFirst()
-                            .toByteArray()));
-            directory.storeRanges(object, List.of(range), contents, readsLargeObject ? ReadKind.SCAN : kind);
-            return contents.getFirst();
+            List<ByteString> contents = FutureResults.awaitResult(transfers.startDownload(object, List.of(range), kind));
+directory.storeRanges(object, List.of(range), contents, readsLargeObject ? ReadKind.SCAN : kind);
+            return ByteBuffer.wrap(contents.getFirst().toByteArray());
         });
     }
 

@@ -1,5 +1,7 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.ByteString;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.table.encoding.ByteRange;
@@ -12,13 +14,11 @@ import java.util.List;
 
 /** Some verified blocks of one object. One thread at a time uses it. */
 final class BlockContents implements ParquetReader.PageSource {
-    private final Int2ObjectMap<byte[]> blocksByIndex = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<ByteString> blocksByIndex = new Int2ObjectOpenHashMap<>();
 
-    void addBlock(int index, byte[] content) {
-        blocksByIndex.put(index, content);
-    }
+void addBlock(int index, ByteString content) { blocksByIndex.put(index, content); }
 
-    @Override
+@Override
     public void copyRange(ByteRange range, byte[] target) {
         if (copyPresentBlocks(range, ByteBuffer.wrap(target, 0, range.length())) > 0) {
             throw new IllegalArgumentException("the blocks of " + range + " were not read");
@@ -32,10 +32,10 @@ final class BlockContents implements ParquetReader.PageSource {
 
     private ByteBuffer readRange(ByteRange range) {
         int offset = (int) (range.offset() % Blocks.BLOCK_BYTES);
-        byte[] block = blocksByIndex.get(Blocks.getIndex(range.offset()));
-        if (block != null && offset + range.length() <= block.length) {
-            return ByteBuffer.wrap(block).slice(offset, range.length()).order(ByteOrder.LITTLE_ENDIAN);
-        }
+        ByteString block = blocksByIndex.get(Blocks.getIndex(range.offset()));
+if (block != null && offset + range.length() <= block.size()) {
+return block.substring(offset, offset + range.length()).asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+}
         byte[] content = new byte[range.length()];
         copyRange(range, content);
         return ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
@@ -47,11 +47,11 @@ final class BlockContents implements ParquetReader.PageSource {
         int absentCount = 0;
         int endIndex = range.length() == 0 ? 0 : Blocks.countBlocks(range.getEndOffset());
         for (int index = Blocks.getIndex(range.offset()); index < endIndex; index++) {
-            byte[] block = blocksByIndex.get(index);
+            ByteString block = blocksByIndex.get(index);
             if (block == null) {
                 absentCount++;
             } else {
-                Blocks.copyOverlap(ByteBuffer.wrap(block), (long) index * Blocks.BLOCK_BYTES, target, range.offset());
+                Blocks.copyOverlap(block.asReadOnlyByteBuffer().slice(), (long) index * Blocks.BLOCK_BYTES, target, range.offset());
             }
         }
         return absentCount;

@@ -1,5 +1,7 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.ByteString;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.wharf.common.DiskReserve;
@@ -199,7 +201,7 @@ final class BlockDirectory implements AutoCloseable {
     }
 
     /** Writes {@code ranges} of whole blocks. They are not cached if the disk fails, or if the running writes exceed the window. */
-    void storeRanges(ObjectReference reference, List<ByteRange> ranges, List<ByteBuffer> contents, ReadKind kind) {
+    void storeRanges(ObjectReference reference, List<ByteRange> ranges, List<ByteString> contents, ReadKind kind) {
         long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
         closeLock.readLock().lock();
         try {
@@ -214,7 +216,7 @@ final class BlockDirectory implements AutoCloseable {
     }
 
     private void writeRanges(
-            ObjectReference reference, List<ByteRange> ranges, List<ByteBuffer> contents, ReadKind kind) {
+            ObjectReference reference, List<ByteRange> ranges, List<ByteString> contents, ReadKind kind) {
         CachedObject object = lockObject(reference.getKey(), reference.getSizeBytes());
         try {
             try {

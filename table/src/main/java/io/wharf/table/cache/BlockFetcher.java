@@ -28,7 +28,7 @@ final class BlockFetcher {
     private final BlockDirectory directory;
     private final HeapBlocks heapBlocks;
     private final LookupBlockWriter lookupWriter;
-    private final Map<BlockKey, CompletableFuture<byte[]>> runningFetches = new ConcurrentHashMap<>();
+    private final Map<BlockKey, CompletableFuture<ByteString>> runningFetches = new ConcurrentHashMap<>();
     private volatile PeerBlocks peers = PeerBlocks.NONE;
 
     BlockFetcher(
@@ -49,12 +49,12 @@ final class BlockFetcher {
     /** Returns {@code contents}, to which it adds {@code blocks} after one round trip. It does not block. */
     CompletableFuture<BlockContents> startFetch(
             ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind, BlockContents contents) {
-        List<CompletableFuture<byte[]>> fetches = new ArrayList<>();
-        List<CompletableFuture<byte[]>> ownFetches = new ArrayList<>();
+        List<CompletableFuture<ByteString>> fetches = new ArrayList<>();
+        List<CompletableFuture<ByteString>> ownFetches = new ArrayList<>();
         BitSet ownBlocks = new BitSet();
         for (int index = blocks.nextSetBit(0); index >= 0; index = blocks.nextSetBit(index + 1)) {
-            CompletableFuture<byte[]> fetch = new CompletableFuture<>();
-            CompletableFuture<byte[]> running = runningFetches.putIfAbsent(new BlockKey(object.getKey(), index), fetch);
+            CompletableFuture<ByteString> fetch = new CompletableFuture<>();
+            CompletableFuture<ByteString> running = runningFetches.putIfAbsent(new BlockKey(object.getKey(), index), fetch);
             fetches.add(running == null ? fetch : running);
             if (running == null) {
                 ownFetches.add(fetch);
@@ -94,15 +94,15 @@ final class BlockFetcher {
         }
     }
 
-    private CompletableFuture<List<byte[]>> requestBlocks(
+    private CompletableFuture<List<ByteString>> requestBlocks(
             ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind) {
         List<ByteRange> ranges = Blocks.listRuns(blocks, MAX_REQUEST_BLOCK_COUNT, object.getSizeBytes());
         PeerBlocks.HomeNode home = kind == ReadKind.LOOKUP ? peers.findHomeNode(object.getKey()) : null;
-        CompletableFuture<List<byte[]>> fetch = home == null
-                ? downloadBlocks(object, checksums, ranges)
+        CompletableFuture<List<ByteString>> fetch = home == null
+                ? downloadBlocks(object, checksums, ranges, kind)
                 : CompletableFuture.supplyAsync(
                         ReadStatistics.propagateScope(() -> tryReadFromPeer(home, object, checksums, ranges)
-                                .orElseGet(() -> FutureResults.awaitResult(downloadBlocks(object, checksums, ranges)))),
+                                .orElseGet(() -> FutureResults.awaitResult(downloadBlocks(object, checksums, ranges, kind)))),
                         Thread::startVirtualThread);
         return fetch.thenApply(contents -> {
             cacheBlocks(object, blocks, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
@@ -110,16 +110,15 @@ final class BlockFetcher {
         });
     }
 
-    private CompletableFuture<List<byte[]>> downloadBlocks(
-            ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges) {
+    private CompletableFuture<List<ByteString>> downloadBlocks(ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges, ReadKind kind) {
         return transfers
-                .startDownload(object, ranges)
+                .startDownload(object, ranges, kind)
                 .thenApply(runs -> verifyBlocks(object, checksums, Blocks.selectBlocks(ranges), splitRuns(runs)));
     }
 
-    private Optional<List<byte[]>> tryReadFromPeer(
+    private Optional<List<ByteString>> tryReadFromPeer(
             PeerBlocks.HomeNode home, ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges) {
-        Optional<List<byte[]>> contents = home.tryReadRanges(object, ranges)
+        Optional<List<ByteString>> contents = home.tryReadRanges(object, ranges)
                 .map(runs -> splitRuns(Lists.transform(runs, UnsafeByteOperations::unsafeWrap)))
                 .filter(blocks -> findDamagedBlock(checksums, Blocks.selectBlocks(ranges), blocks) < 0);
         if (contents.isPresent()) {
@@ -132,35 +131,34 @@ final class BlockFetcher {
     }
 
     /** A scan reads its blocks from the disk, so it waits for the write. */
-    private void cacheBlocks(ObjectReference object, BitSet blocks, List<byte[]> contents, ReadKind kind) {
+    private void cacheBlocks(ObjectReference object, BitSet blocks, List<ByteString> contents, ReadKind kind) {
         if (kind == ReadKind.SCAN) {
             directory.storeRanges(
                     object,
                     Blocks.listRuns(blocks, 1, object.getSizeBytes()),
-                    Lists.transform(contents, ByteBuffer::wrap),
+                    contents,
                     kind);
         } else {
             visitBlocks(
                     blocks,
                     contents,
-                    (block, index) -> heapBlocks.addBlock(new BlockKey(object.getKey(), index), block));
+                    (block, index) -> heapBlocks.offerBlock(new BlockKey(object.getKey(), index), block));
             lookupWriter.offerBlocks(object, blocks, contents, kind);
         }
     }
 
-    private static List<byte[]> splitRuns(List<ByteString> runs) {
-        List<byte[]> blocks = new ArrayList<>();
+    private static List<ByteString> splitRuns(List<ByteString> runs) {
+        List<ByteString> blocks = new ArrayList<>();
         for (ByteString run : runs) {
             for (int offset = 0; offset < run.size(); offset += Blocks.BLOCK_BYTES) {
-                blocks.add(run.substring(offset, Math.min(run.size(), offset + Blocks.BLOCK_BYTES))
-                        .toByteArray());
+                blocks.add(run.substring(offset, Math.min(run.size(), offset + Blocks.BLOCK_BYTES)));
             }
         }
         return blocks;
     }
 
-    private static List<byte[]> verifyBlocks(
-            ObjectReference object, BlockChecksums checksums, BitSet blocks, List<byte[]> contents) {
+    private static List<ByteString> verifyBlocks(
+            ObjectReference object, BlockChecksums checksums, BitSet blocks, List<ByteString> contents) {
         int index = findDamagedBlock(checksums, blocks, contents);
         if (index >= 0) {
             throw new WharfException(
@@ -172,10 +170,10 @@ final class BlockFetcher {
     }
 
     /** Returns -1 if {@code contents} match the checksums of {@code blocks}. */
-    private static int findDamagedBlock(BlockChecksums checksums, BitSet blocks, List<byte[]> contents) {
-        Iterator<byte[]> content = contents.iterator();
+    private static int findDamagedBlock(BlockChecksums checksums, BitSet blocks, List<ByteString> contents) {
+        Iterator<ByteString> content = contents.iterator();
         int index = blocks.nextSetBit(0);
-        while (index >= 0 && content.hasNext() && checksums.matchesBlock(index, ByteBuffer.wrap(content.next()))) {
+        while (index >= 0 && content.hasNext() && checksums.matchesBlock(index, content.next())) {
             index = blocks.nextSetBit(index + 1);
         }
         return index;

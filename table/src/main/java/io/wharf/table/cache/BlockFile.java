@@ -1,5 +1,7 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.ByteString;
+
 import io.wharf.table.encoding.ByteRange;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
@@ -86,7 +88,7 @@ record BlockFile(Path path) {
     }
 
     /** Adjacent ranges share a system call. */
-    void writeRanges(List<ByteRange> ranges, List<ByteBuffer> contents) throws IOException {
+    void writeRanges(List<ByteRange> ranges, List<ByteString> contents) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 OutputStream output = new BufferedOutputStream(
                         Channels.newOutputStream(channel),
@@ -98,14 +100,8 @@ record BlockFile(Path path) {
                     output.flush();
                     channel.position(range.offset());
                 }
-                ByteBuffer content = contents.get(index);
-                for (int count = 0; count < range.length(); count += STEP_BYTES) {
-                    output.write(
-                            content.array(),
-                            content.arrayOffset() + count,
-                            Math.min(STEP_BYTES, range.length() - count));
-                }
-                endOffset = range.getEndOffset();
+                contents.get(index).newInput().transferTo(output);
+endOffset = range.getEndOffset();
             }
         }
     }

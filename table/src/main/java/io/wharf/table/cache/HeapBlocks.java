@@ -1,5 +1,9 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.HashCommon;
+import com.google.protobuf.ByteString;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
@@ -15,33 +19,49 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapBlocks {
     private static final int OVERHEAD_BYTES = 128;
+private static final int FULL_MARGIN_DIVISOR = 16;
 
-    private final Cache<BlockKey, byte[]> blocks;
-    private final Policy.Eviction<BlockKey, byte[]> eviction;
+/** Hashes of keys. A race or a collision only changes which block is admitted. */
+private final int[] recentMisses;
+
+private final long capacityBytes;
+
+/** Reading the size from the cache would take its lock. */
+private volatile long sizeBytes;
+
+
+    private final Cache<BlockKey, ByteString> blocks;
+    private final Policy.Eviction<BlockKey, ByteString> eviction;
 
     /** It takes at most half of {@code cacheCapacityBytes}. */
     HeapBlocks(long cacheCapacityBytes) {
-        blocks = MemoryPool.HEAP.registerCache(
+        capacityBytes = Math.min(cacheCapacityBytes / 2, MemoryUse.LOOKUP_BLOCKS.getLimitBytes());
+recentMisses = new int[Blocks.countBlocks(capacityBytes) + 1];
+blocks = MemoryPool.HEAP.registerCache(
                 MemoryUse.LOOKUP_BLOCKS,
                 Caffeine.newBuilder()
-                        .maximumWeight(Math.min(cacheCapacityBytes / 2, MemoryUse.LOOKUP_BLOCKS.getLimitBytes()))
-                        .weigher((BlockKey _, byte[] block) -> OVERHEAD_BYTES + block.length)
+                        .maximumWeight(capacityBytes)
+                        .weigher((BlockKey _, ByteString block) -> OVERHEAD_BYTES + block.size())
                         .executor(Runnable::run)
                         .build());
         eviction = blocks.policy().eviction().orElseThrow();
     }
 
-    /** The caller must not modify the result. */
-    byte @Nullable [] findBlock(BlockKey key) {
-        return blocks.getIfPresent(key);
-    }
+    @Nullable ByteString findBlock(BlockKey key) { return blocks.getIfPresent(key); }
 
-    /** A full cache keeps the block only if it is read more often than the one that it would replace. */
-    void addBlock(BlockKey key, byte[] content) {
-        blocks.put(key, content);
-    }
+/** A full cache copies the block only at its second recent miss, and keeps it only if it is read more often than the one that it would replace. */
+void offerBlock(BlockKey key, ByteString content) {
+int hash = HashCommon.murmurHash3(key.hashCode());
+int slot = Math.floorMod(hash, recentMisses.length);
+if (recentMisses[slot] == hash || sizeBytes < capacityBytes - capacityBytes / FULL_MARGIN_DIVISOR) {
+ // The content may be a slice of a larger reply.
+ blocks.put(key, UnsafeByteOperations.unsafeWrap(content.toByteArray()));
+sizeBytes = getSizeBytes();
+}
+recentMisses[slot] = hash;
+}
 
-    long getSizeBytes() {
+long getSizeBytes() {
         return eviction.weightedSize().orElseThrow();
     }
 
@@ -51,6 +71,7 @@ final class HeapBlocks {
 
     void evictObjects(Set<String> objectKeys) {
         blocks.asMap().keySet().removeIf(key -> objectKeys.contains(key.objectKey()));
+sizeBytes = getSizeBytes();
     }
 
     void evictAllBlocks() {

@@ -1,5 +1,10 @@
 package io.wharf.table.cache;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+
+import java.util.function.Predicate;
+
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +31,10 @@ final class HedgedReads {
     /** One timer examines all running reads, since a timer for each would cost two thread switches. */
     private static final Executor TIMER = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
 
-    private record RunningRead(long hedgeTimeNanos, Runnable startHedge) {}
+    /** An asynchronous attempt asks only one replica, so after this further delay it is repeated without credit. */
+private static final long FAILOVER_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+private record RunningRead(long hedgeTimeNanos, boolean isAsync, Runnable startHedge) {}
 
     private final Set<RunningRead> runningReads = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
@@ -35,17 +43,24 @@ final class HedgedReads {
     private long meanRoundTripNanos = MIN_DELAY_NANOS;
     private int credit;
 
-    /** The result has the failure of the first attempt, unless the second has succeeded before it. */
-    <T> CompletableFuture<T> startRead(long sizeBytes, Supplier<T> read) {
-        long roundTripCount = 1 + sizeBytes / ROUND_TRIP_BYTES;
-        long startNanos = System.nanoTime();
-        CompletableFuture<T> result = CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
-        RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), () -> {
-            var _ = CompletableFuture.supplyAsync(read, Thread::startVirtualThread)
-                    .thenAccept(result::complete);
-        });
-        runningReads.add(running);
-        scheduleTimer();
+    /**
+ * The first attempt is that of {@code tryStartAsync}, with the contract of {@link io.wharf.store.AsyncRangeReader}, or else {@code read}
+ * on its own thread. The result has the failure of the first blocking attempt, unless another has succeeded before it.
+ */
+<T> CompletableFuture<T> startRead(long sizeBytes, Predicate<Consumer<@Nullable T>> tryStartAsync, Supplier<T> read) {
+long roundTripCount = 1 + sizeBytes / ROUND_TRIP_BYTES;
+long startNanos = System.nanoTime();
+CompletableFuture<T> result = new CompletableFuture<>();
+Consumer<@Nullable T> completeOrRead = value -> {
+ if (value != null) { result.complete(value); } else if (!result.isDone()) { var _ = result.completeAsync(read, Thread::startVirtualThread); }
+};
+boolean isAsync = tryStartAsync.test(completeOrRead);
+if (!isAsync) { completeOrRead.accept(null); }
+RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), isAsync, () -> {
+ var _ = isAsync ? result.completeAsync(read, Thread::startVirtualThread) : CompletableFuture.supplyAsync(read, Thread::startVirtualThread).thenAccept(result::complete);
+});
+runningReads.add(running);
+scheduleTimer();
         return result.whenComplete((_, _) -> {
             runningReads.remove(running);
             recordRoundTrip((System.nanoTime() - startNanos) / roundTripCount);
@@ -62,8 +77,9 @@ final class HedgedReads {
         isTimerScheduled.set(false);
         long nowNanos = System.nanoTime();
         runningReads.forEach(read -> {
-            if (nowNanos - read.hedgeTimeNanos >= 0 && runningReads.remove(read) && tryTakeCredit()) {
-                read.startHedge.run();
+            long lateNanos = nowNanos - read.hedgeTimeNanos;
+if (lateNanos >= 0 && ((read.isAsync && lateNanos >= FAILOVER_DELAY_NANOS) || tryTakeCredit()) && runningReads.remove(read)) {
+read.startHedge.run();
             }
         });
         scheduleTimer();

@@ -1,5 +1,7 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.ByteString;
+
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
 import java.nio.ByteBuffer;
@@ -43,19 +45,19 @@ final class LookupBlockWriter implements AutoCloseable {
     }
 
     /** Queues those of {@code blocks} that the disk admits. {@code contents} has their bytes, in order. */
-    void offerBlocks(ObjectReference object, BitSet blocks, List<byte[]> contents, ReadKind kind) {
+    void offerBlocks(ObjectReference object, BitSet blocks, List<ByteString> contents, ReadKind kind) {
         boolean isFull = directory.isFull(Blocks.countBytes(blocks));
         if (isFull && !hasTurnover()) {
             return;
         }
         List<ByteRange> ranges = new ArrayList<>();
-        List<ByteBuffer> buffers = new ArrayList<>();
-        Iterator<byte[]> content = contents.iterator();
+        List<ByteString> buffers = new ArrayList<>();
+        Iterator<ByteString> content = contents.iterator();
         for (ByteRange range : Blocks.listRuns(blocks, 1, object.getSizeBytes())) {
-            byte[] block = content.next();
+            ByteString block = content.next();
             if (!isFull || directory.recordMiss(object.getKey(), range, kind)) {
                 ranges.add(range);
-                buffers.add(ByteBuffer.wrap(block));
+                buffers.add(block);
             }
         }
         if (ranges.isEmpty() || !queuePermits.tryAcquire(ranges.size())) {

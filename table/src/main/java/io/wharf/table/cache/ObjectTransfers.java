@@ -1,5 +1,11 @@
 package io.wharf.table.cache;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import io.wharf.store.AsyncRangeReader;
+
+import java.util.function.Predicate;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -78,14 +84,15 @@ public final class ObjectTransfers {
         return statistics;
     }
 
-    /** The caller verifies the content. */
-    CompletableFuture<List<ByteString>> startDownload(ObjectReference object, List<ByteRange> ranges) {
-        String key = object.getKey();
+    /** The caller verifies the content. Unless {@code kind} is a scan, a network thread may run the result's dependents. */
+CompletableFuture<List<ByteString>> startDownload(ObjectReference object, List<ByteRange> ranges, ReadKind kind) {
+String key = object.getKey();
         long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
         statistics.recordFetch(ranges.size(), sizeBytes);
         List<ObjectStore.Range> storeRanges =
                 Lists.transform(ranges, range -> new ObjectStore.Range(range.offset(), range.length()));
-        return hedgedReads.startRead(sizeBytes, () -> {
+        Predicate<Consumer<@Nullable List<ByteString>>> tryStartAsync = callback -> kind != ReadKind.SCAN && store instanceof AsyncRangeReader reader && reader.tryStartRead(key, storeRanges, callback);
+return hedgedReads.startRead(sizeBytes, tryStartAsync, () -> {
             List<ByteString> contents =
                     callStore(key, () -> store.getRanges(key, storeRanges)).orElseThrow(() -> createAbsentError(key));
             if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {

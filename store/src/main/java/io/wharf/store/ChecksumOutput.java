@@ -1,4 +1,4 @@
-package io.wharf.store.protocol;
+package io.wharf.store;
 
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
@@ -9,14 +9,14 @@ import java.nio.ByteBuffer;
 import java.util.zip.Checksum;
 
 /** Passes the memory of a {@link ByteString} to a checksum. A read-only view of it would be copied in small steps. */
-final class ChecksumOutput extends ByteOutput {
+public final class ChecksumOutput extends ByteOutput {
     private final Checksum checksum;
 
     private ChecksumOutput(Checksum checksum) {
         this.checksum = checksum;
     }
 
-    static void updateChecksum(Checksum checksum, ByteString bytes) {
+    public static void updateChecksum(Checksum checksum, ByteString bytes) {
         try {
             UnsafeByteOperations.unsafeWriteTo(bytes, new ChecksumOutput(checksum));
         } catch (IOException e) {
