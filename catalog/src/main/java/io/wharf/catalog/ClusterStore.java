@@ -1,15 +1,12 @@
 package io.wharf.catalog;
 
-import io.wharf.store.AsyncRangeReader;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.store.AsyncRangeReader;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import java.nio.file.Path;
@@ -17,7 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,11 +121,15 @@ public final class ClusterStore implements ObjectStore, AsyncRangeReader {
     }
 
     @Override
-public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
-return !mismatched && ticker.read() - confirmedAtNanos < BACKGROUND_CONFIRMATION_AGE.toNanos() * 2 && storage instanceof AsyncRangeReader reader && reader.tryStartRead(qualifyKey(key), ranges, callback);
-}
+    public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+        return !mismatched
+                && ticker.read() - confirmedAtNanos < BACKGROUND_CONFIRMATION_AGE.toNanos() * 2
+                && storage instanceof AsyncRangeReader reader
+                && reader.tryStartRead(qualifyKey(key), ranges, callback);
+    }
 
-@Override public boolean getFile(String key, Path targetFile) {
+    @Override
+    public boolean getFile(String key, Path targetFile) {
         return runRequest(() -> storage.getFile(qualifyKey(key), targetFile));
     }
 

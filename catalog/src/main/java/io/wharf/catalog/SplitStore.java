@@ -1,11 +1,8 @@
 package io.wharf.catalog;
 
-import io.wharf.store.AsyncRangeReader;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
+import io.wharf.store.AsyncRangeReader;
 import io.wharf.store.DataKeys;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -14,7 +11,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's objects in the log store and its {@link DataBucket}. New data objects go to the bucket once one is attached. Older
@@ -71,11 +70,12 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
     }
 
     @Override
-public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
-return logStore instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
-}
+    public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+        return logStore instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
+    }
 
-@Override public boolean getFile(String key, Path targetFile) {
+    @Override
+    public boolean getFile(String key, Path targetFile) {
         return logStore.getFile(key, targetFile)
                 || findBucket(key).map(store -> store.getFile(key, targetFile)).orElse(false);
     }

@@ -2,8 +2,8 @@ package io.wharf.store;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A store that can read the ranges of some objects without a thread that waits for them. */
 public interface AsyncRangeReader {

@@ -1,8 +1,5 @@
 package io.wharf.store;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import io.wharf.common.FatalErrors;
@@ -14,7 +11,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,11 +104,12 @@ public final class CircuitBreakingStore implements ObjectStore, AsyncRangeReader
     }
 
     @Override
-public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
-return isAvailable() && store instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
-}
+    public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+        return isAvailable() && store instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
+    }
 
-@Override public boolean getFile(String key, Path targetFile) {
+    @Override
+    public boolean getFile(String key, Path targetFile) {
         return runRequest(() -> store.getFile(key, targetFile));
     }
 

@@ -18,12 +18,14 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +90,10 @@ public abstract class ObjectStoreContract {
         store.putObject(key, ByteString.copyFrom(content));
         assertThat(store.getRanges(key, ranges).orElseThrow())
                 .containsExactly(ByteString.copyFrom(content, 2_000_000, 50_000), ByteString.copyFrom(content, 3, 10));
+        CompletableFuture<@Nullable List<ByteString>> asyncRead = new CompletableFuture<>();
+        if (store instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, asyncRead::complete)) {
+            assertThat(asyncRead.join()).isEqualTo(store.getRanges(key, ranges).orElseThrow());
+        }
         Random random = new Random(2);
         for (int rangeCount = 1; rangeCount <= 64; rangeCount *= 4) {
             List<ObjectStore.Range> scattered = Stream.concat(

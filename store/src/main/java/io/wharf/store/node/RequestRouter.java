@@ -31,15 +31,15 @@ final class RequestRouter implements AutoCloseable {
     private static final int BASE_COST_BYTES = 64 << 10;
 
     /** A read of at most this many blocks is likely a lookup's, for which a query waits. */
-private static final int MAX_SHORT_READ_BLOCK_COUNT = 32;
+    private static final int MAX_SHORT_READ_BLOCK_COUNT = 32;
 
-private final NodeReplicas replicas;
+    private final NodeReplicas replicas;
     private final Consumer<Throwable> failureHandler;
     private final DiskWatchdog watchdog;
     private final WriteLoop writeLoop;
     private final FairScheduler queries = new FairScheduler("store-query", 4, ThreadScheduling.LOW_LATENCY);
     private final FairScheduler shortReads = new FairScheduler("store-short-read", 4, ThreadScheduling.LOW_LATENCY);
-private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, ThreadScheduling.BULK);
+    private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, ThreadScheduling.BULK);
 
     /** Each thread has at most one chunk between its write and its sync, which bounds the data ahead of a commit's sync. */
     private final FairScheduler bulkWrites = new FairScheduler("store-bulk-write", 2, ThreadScheduling.BULK);
@@ -71,11 +71,15 @@ private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, 
         if (RequestRules.isWrite(request)) {
             isQueued = writeLoop.submitRequest(request, payload.size(), replyConsumer);
         } else {
-            long blockCount = request.getReadBlocks().getBlockCount() + request.getFurtherBlocksList().stream().mapToLong(BlobBlocks::getBlockCount).sum();
-FairScheduler reads = request.hasReadBlocks() && blockCount <= MAX_SHORT_READ_BLOCK_COUNT ? shortReads : bulkReads;
-FairScheduler scheduler = request.hasWriteBlocks() ? bulkWrites : request.hasBulkGroup() ? reads : queries;
-long cost = BASE_COST_BYTES + payload.size() + blockCount * BlobFormat.BLOCK_BYTES;
-isQueued = scheduler.submitTask(
+            long blockCount = request.getReadBlocks().getBlockCount()
+                    + request.getFurtherBlocksList().stream()
+                            .mapToLong(BlobBlocks::getBlockCount)
+                            .sum();
+            FairScheduler reads =
+                    request.hasReadBlocks() && blockCount <= MAX_SHORT_READ_BLOCK_COUNT ? shortReads : bulkReads;
+            FairScheduler scheduler = request.hasWriteBlocks() ? bulkWrites : request.hasBulkGroup() ? reads : queries;
+            long cost = BASE_COST_BYTES + payload.size() + blockCount * BlobFormat.BLOCK_BYTES;
+            isQueued = scheduler.submitTask(
                     request.getBulkGroup(), cost, () -> replyConsumer.accept(answerQuery(request)));
         }
         if (!isQueued) {
@@ -130,7 +134,7 @@ isQueued = scheduler.submitTask(
         writeLoop.close();
         queries.close();
         shortReads.close();
-bulkReads.close();
+        bulkReads.close();
         bulkWrites.close();
     }
 }

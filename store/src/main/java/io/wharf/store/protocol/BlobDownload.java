@@ -1,11 +1,10 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.proto.Reply;
-
 import com.google.protobuf.ByteString;
 import io.wharf.store.ByteRanges;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
@@ -97,22 +96,24 @@ public final class BlobDownload {
      */
     public List<BlobBlocks> tryReadChunks(List<BlobBlocks> chunks, long timeoutNanos) {
         exchange.sendRequest(List.of(sourceNode), createRequest(shard, group, chunks), 0);
-Response response = exchange.takeResponse(shard.getEnvironment().getTimeNanos() + timeoutNanos);
-return response == null ? List.of() : verifyChunks(chunks, response.reply());
-}
+        Response response = exchange.takeResponse(shard.getEnvironment().getTimeNanos() + timeoutNanos);
+        return response == null ? List.of() : verifyChunks(chunks, response.reply());
+    }
 
-static Request createRequest(ShardClient shard, String group, List<BlobBlocks> chunks) {
-Request.Builder request = shard.createRequest().setBulkGroup(group).setReadBlocks(chunks.getFirst());
-for (BlobBlocks chunk : chunks.subList(1, chunks.size())) {
- request.addFurtherBlocksBuilder().setFirstBlock(chunk.getFirstBlock()).setBlockCount(chunk.getBlockCount());
-}
-return request.build();
-}
+    static Request createRequest(ShardClient shard, String group, List<BlobBlocks> chunks) {
+        Request.Builder request = shard.createRequest().setBulkGroup(group).setReadBlocks(chunks.getFirst());
+        for (BlobBlocks chunk : chunks.subList(1, chunks.size())) {
+            request.addFurtherBlocksBuilder()
+                    .setFirstBlock(chunk.getFirstBlock())
+                    .setBlockCount(chunk.getBlockCount());
+        }
+        return request.build();
+    }
 
-/** Returns the leading {@code chunks} for which {@code reply} has intact data, with that data. */
-static List<BlobBlocks> verifyChunks(List<BlobBlocks> chunks, Reply reply) {
-ByteString data = reply.getCode() == Reply.Code.OK ? reply.getData() : ByteString.EMPTY;
-List<BlobBlocks> results = new ArrayList<>();
+    /** Returns the leading {@code chunks} for which {@code reply} has intact data, with that data. */
+    static List<BlobBlocks> verifyChunks(List<BlobBlocks> chunks, Reply reply) {
+        ByteString data = reply.getCode() == Reply.Code.OK ? reply.getData() : ByteString.EMPTY;
+        List<BlobBlocks> results = new ArrayList<>();
         int offset = 0;
         for (BlobBlocks chunk : chunks) {
             BlobBlocks result = chunk.toBuilder()

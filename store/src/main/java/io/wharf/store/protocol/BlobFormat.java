@@ -1,9 +1,8 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.ChecksumOutput;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.store.ChecksumOutput;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.Value;

@@ -1,13 +1,12 @@
 package io.wharf.store.protocol;
 
-import io.wharf.store.AsyncRangeReader;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.FormatFeature;
+import io.wharf.store.AsyncRangeReader;
 import io.wharf.store.ByteRanges;
 import io.wharf.store.FileChannels;
 import io.wharf.store.ObjectStore;
@@ -74,9 +73,9 @@ public class PaxosObjectStore implements ObjectStore, AsyncRangeReader {
     private final Semaphore shortReadPermits = new Semaphore(16 * BlobFormat.CHUNK_BLOCK_COUNT, true);
 
     /** The reads that a paused node leaves unanswered must not hold the permits of their repetitions. */
-private final Semaphore asyncReadPermits = new Semaphore(64 * BlobFormat.CHUNK_BLOCK_COUNT);
+    private final Semaphore asyncReadPermits = new Semaphore(64 * BlobFormat.CHUNK_BLOCK_COUNT);
 
-/** Creates a client whose bulk traffic counts against the share of {@code group}. */
+    /** Creates a client whose bulk traffic counts against the share of {@code group}. */
     public PaxosObjectStore(ShardRouter router, String group) {
         this.environment = router.getEnvironment();
         this.router = router;
@@ -154,7 +153,7 @@ private final Semaphore asyncReadPermits = new Semaphore(64 * BlobFormat.CHUNK_B
     @Override
     public Optional<List<ByteString>> getRanges(String key, List<Range> ranges) {
         Chosen recent = recentRecords.getIfPresent(key);
-if (recent != null) {
+        if (recent != null) {
             List<ByteString> contents = readFirstRanges(recent, ranges, RECENT_REPLICA_TIMEOUT_NANOS);
             if (contents.size() == ranges.size()) {
                 return Optional.of(contents);
@@ -164,22 +163,26 @@ if (recent != null) {
     }
 
     @Override
-public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
-Chosen recent = recentRecords.getIfPresent(key);
- List<BlobBlocks> chunks = recent == null ? List.of() : selectChunks(recent, ranges);
- int permitCount = countShortReadPermits(chunks);
- if (recent == null || chunks.isEmpty() || !(environment instanceof RpcEnvironment network) || !asyncReadPermits.tryAcquire(permitCount)) {
-   return false;
- }
- network.sendRequest(recent.node(), BlobDownload.createRequest(recent.shard(), group, chunks), reply -> {
-   asyncReadPermits.release(permitCount);
-   List<ByteString> contents = sliceRanges(BlobDownload.verifyChunks(chunks, reply), ranges);
-   callback.accept(contents.size() == ranges.size() ? contents : null);
- });
- return true;
-}
+    public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
+        Chosen recent = recentRecords.getIfPresent(key);
+        List<BlobBlocks> chunks = recent == null ? List.of() : selectChunks(recent, ranges);
+        int permitCount = countShortReadPermits(chunks);
+        if (recent == null
+                || chunks.isEmpty()
+                || !(environment instanceof RpcEnvironment network)
+                || !asyncReadPermits.tryAcquire(permitCount)) {
+            return false;
+        }
+        network.sendRequest(recent.node(), BlobDownload.createRequest(recent.shard(), group, chunks), reply -> {
+            asyncReadPermits.release(permitCount);
+            List<ByteString> contents = sliceRanges(BlobDownload.verifyChunks(chunks, reply), ranges);
+            callback.accept(contents.size() == ranges.size() ? contents : null);
+        });
+        return true;
+    }
 
-@Override public boolean getFile(String key, Path targetFile) {
+    @Override
+    public boolean getFile(String key, Path targetFile) {
         return readObject(key, 0, chosen -> copyToFile(chosen, targetFile) ? targetFile : null)
                 .isPresent();
     }
@@ -283,26 +286,33 @@ Chosen recent = recentRecords.getIfPresent(key);
 
     /** Returns the contents of as many leading {@code ranges} of a blob as one request yields. It sends none unless all fit in one. */
     private List<ByteString> readFirstRanges(Chosen chosen, List<Range> ranges, long timeoutNanos) {
-List<BlobBlocks> chunks = selectChunks(chosen, ranges);
-if (chunks.isEmpty()) { return List.of(); }
-int permitCount = countShortReadPermits(chunks);
-shortReadPermits.acquireUninterruptibly(permitCount);
-try {
-  List<ByteString> contents = sliceRanges(new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node()).tryReadChunks(chunks, timeoutNanos), ranges);
-  String key = chosen.record().getKey().toStringUtf8();
-  if (contents.size() == ranges.size()) {
-    recentRecords.put(key, chosen);
-  } else {
-    // The next quorum read finds a replica that responds.
-    recentRecords.invalidate(key);
-  }
-  return contents;
-} finally { shortReadPermits.release(permitCount); }
-}
+        List<BlobBlocks> chunks = selectChunks(chosen, ranges);
+        if (chunks.isEmpty()) {
+            return List.of();
+        }
+        int permitCount = countShortReadPermits(chunks);
+        shortReadPermits.acquireUninterruptibly(permitCount);
+        try {
+            List<ByteString> contents = sliceRanges(
+                    new BlobDownload(chosen.shard(), group, chosen.record(), chosen.node())
+                            .tryReadChunks(chunks, timeoutNanos),
+                    ranges);
+            String key = chosen.record().getKey().toStringUtf8();
+            if (contents.size() == ranges.size()) {
+                recentRecords.put(key, chosen);
+            } else {
+                // The next quorum read finds a replica that responds.
+                recentRecords.invalidate(key);
+            }
+            return contents;
+        } finally {
+            shortReadPermits.release(permitCount);
+        }
+    }
 
-/** Returns the blocks of each of {@code ranges}, or none unless they are in a blob and fit in one request. */
-private static List<BlobBlocks> selectChunks(Chosen chosen, List<Range> ranges) {
-BlobBlocks blob = BlobFormat.describeBlob(
+    /** Returns the blocks of each of {@code ranges}, or none unless they are in a blob and fit in one request. */
+    private static List<BlobBlocks> selectChunks(Chosen chosen, List<Range> ranges) {
+        BlobBlocks blob = BlobFormat.describeBlob(
                 chosen.record().getKey(), chosen.record().getValue());
         List<BlobBlocks> chunks = new ArrayList<>();
         int blockCount = 0;
@@ -318,23 +328,26 @@ BlobBlocks blob = BlobFormat.describeBlob(
             blockCount += chunks.getLast().getBlockCount();
         }
         return blob.getBlobId().isEmpty() ? List.of() : chunks;
-}
+    }
 
-private static int countShortReadPermits(List<BlobBlocks> chunks) {
-return Math.max(MIN_SHORT_READ_PERMIT_COUNT, chunks.stream().mapToInt(BlobBlocks::getBlockCount).sum());
-}
+    private static int countShortReadPermits(List<BlobBlocks> chunks) {
+        return Math.max(
+                MIN_SHORT_READ_PERMIT_COUNT,
+                chunks.stream().mapToInt(BlobBlocks::getBlockCount).sum());
+    }
 
-/** Returns, from each of {@code chunks}, the range with the same index. */
-private static List<ByteString> sliceRanges(List<BlobBlocks> chunks, List<Range> ranges) {
-List<ByteString> contents = new ArrayList<>(chunks.size());
-for (BlobBlocks chunk : chunks) {
- Range range = ranges.get(contents.size());
- contents.add(ByteRanges.sliceContent(BlobFormat.sliceContent(chunk), range.offset() % BlobFormat.BLOCK_BYTES, range.length()));
-}
-return contents;
-}
+    /** Returns, from each of {@code chunks}, the range with the same index. */
+    private static List<ByteString> sliceRanges(List<BlobBlocks> chunks, List<Range> ranges) {
+        List<ByteString> contents = new ArrayList<>(chunks.size());
+        for (BlobBlocks chunk : chunks) {
+            Range range = ranges.get(contents.size());
+            contents.add(ByteRanges.sliceContent(
+                    BlobFormat.sliceContent(chunk), range.offset() % BlobFormat.BLOCK_BYTES, range.length()));
+        }
+        return contents;
+    }
 
-private @Nullable ByteString readRange(Chosen chosen, long offset, int length) {
+    private @Nullable ByteString readRange(Chosen chosen, long offset, int length) {
         Value value = chosen.record().getValue();
         int byteCount = ByteRanges.clampLength(value.getSizeBytes(), offset, length);
         if (value.getBlobId().isEmpty() || byteCount == 0) {

@@ -1,7 +1,5 @@
 package io.wharf.store.protocol;
 
-import java.util.function.Consumer;
-
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.wharf.common.rpc.RpcClient;
@@ -22,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,21 +105,23 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
     }
 
     /** Passes the reply to {@code callback}, which must not block. A transport failure is a reply with the code UNREACHABLE. */
-void sendRequest(int node, Request request, Consumer<Reply> callback) {
-sendPayload(node, request.toByteString(), request.hasBulkGroup(), callback);
-}
+    void sendRequest(int node, Request request, Consumer<Reply> callback) {
+        sendPayload(node, request.toByteString(), request.hasBulkGroup(), callback);
+    }
 
-private void sendPayload(int node, ByteString payload, boolean isBulk, Consumer<Reply> callback) {
-Connections connections = connectionsByNode.get(node);
-if (connections == null || System.nanoTime() - connections.reconnectTimeNanos().get() < 0) {
-callback.accept(Reply.getDefaultInstance());
-return;
-}
-var _ = (isBulk ? connections.bulk() : connections.votes()).callMethod(REQUEST_METHOD_ID, payload, CALL_TIMEOUT)
-.whenComplete((reply, failure) -> callback.accept(decodeReply(node, connections, reply, failure)));
-}
+    private void sendPayload(int node, ByteString payload, boolean isBulk, Consumer<Reply> callback) {
+        Connections connections = connectionsByNode.get(node);
+        if (connections == null
+                || System.nanoTime() - connections.reconnectTimeNanos().get() < 0) {
+            callback.accept(Reply.getDefaultInstance());
+            return;
+        }
+        var _ = (isBulk ? connections.bulk() : connections.votes())
+                .callMethod(REQUEST_METHOD_ID, payload, CALL_TIMEOUT)
+                .whenComplete((reply, failure) -> callback.accept(decodeReply(node, connections, reply, failure)));
+    }
 
-private Connections createConnections(InetSocketAddress address) {
+    private Connections createConnections(InetSocketAddress address) {
         return new Connections(
                 voteTransport.createClient(address),
                 bulkTransport.createBulkClient(address),
@@ -166,11 +167,12 @@ private Connections createConnections(InetSocketAddress address) {
             ByteString payload = request.toByteString();
 
             for (int node : nodes) {
-sendPayload(node, payload, request.hasBulkGroup(), reply -> responses.add(new Response(node, tag, reply)));
-}
-}
+                sendPayload(
+                        node, payload, request.hasBulkGroup(), reply -> responses.add(new Response(node, tag, reply)));
+            }
+        }
 
-@Override
+        @Override
         public @Nullable Response takeResponse(long deadlineNanos) {
             try {
                 return responses.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

@@ -1,11 +1,10 @@
 package io.wharf.table.cache;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.FutureResults;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.SqlState;
@@ -126,10 +125,11 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         for (int rank = 0; rank < ranges.size(); rank++) {
             int index = Blocks.getIndex(ranges.get(rank).offset());
             if (intact.get(index)) {
-                ByteString block = UnsafeByteOperations.unsafeWrap(targets.get(rank).array());
-contents.addBlock(index, block);
-heapBlocks.offerBlock(new BlockKey(cached.getKey(), index), block);
-}
+                ByteString block =
+                        UnsafeByteOperations.unsafeWrap(targets.get(rank).array());
+                contents.addBlock(index, block);
+                heapBlocks.offerBlock(new BlockKey(cached.getKey(), index), block);
+            }
         }
         return intact;
     }
@@ -235,7 +235,8 @@ heapBlocks.offerBlock(new BlockKey(cached.getKey(), index), block);
         return directory;
     }
 
-    <T> @Nullable T findMetadata(ObjectReference object, Class<T> type) {
+    /** Returns null unless the result of {@link #loadMetadata} is in the heap. */
+    public <T> @Nullable T findMetadata(ObjectReference object, Class<T> type) {
         Metadata entry = metadata.getIfPresent(new MetadataKey(object.getKey(), type));
         return entry == null ? null : type.cast(entry.value);
     }
@@ -359,8 +360,9 @@ heapBlocks.offerBlock(new BlockKey(cached.getKey(), index), block);
         boolean readsLargeObject =
                 !ObjectTrailer.hasTrailer(object) && object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES;
         return BlockChecksums.readChecksums(object, range -> {
-            List<ByteString> contents = FutureResults.awaitResult(transfers.startDownload(object, List.of(range), kind));
-directory.storeRanges(object, List.of(range), contents, readsLargeObject ? ReadKind.SCAN : kind);
+            List<ByteString> contents =
+                    FutureResults.awaitResult(transfers.startDownload(object, List.of(range), kind));
+            directory.storeRanges(object, List.of(range), contents, readsLargeObject ? ReadKind.SCAN : kind);
             return ByteBuffer.wrap(contents.getFirst().toByteArray());
         });
     }

@@ -1,9 +1,7 @@
 package io.wharf.table.cache;
 
 import com.google.protobuf.ByteString;
-
 import io.wharf.store.ChecksumOutput;
-
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
 import java.nio.ByteBuffer;
@@ -62,12 +60,12 @@ public record BlockChecksums(long objectBytes, int[] values) {
     }
 
     boolean matchesBlock(int index, ByteString content) {
-CRC32C checksum = new CRC32C();
-ChecksumOutput.updateChecksum(checksum, content);
-return (int) checksum.getValue() == values[index];
-}
+        CRC32C checksum = new CRC32C();
+        ChecksumOutput.updateChecksum(checksum, content);
+        return (int) checksum.getValue() == values[index];
+    }
 
-/** Returns whether a hole in a sparse file would match the checksum of the block. */
+    /** Returns whether a hole in a sparse file would match the checksum of the block. */
     boolean matchesHole(int index) {
         return index < values.length - 1
                 ? values[index] == ZERO_BLOCK_CHECKSUM

@@ -1,9 +1,8 @@
 package io.wharf.table.cache;
 
-import com.google.protobuf.ByteString;
-
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.parquet.ParquetReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -16,9 +15,11 @@ import java.util.List;
 final class BlockContents implements ParquetReader.PageSource {
     private final Int2ObjectMap<ByteString> blocksByIndex = new Int2ObjectOpenHashMap<>();
 
-void addBlock(int index, ByteString content) { blocksByIndex.put(index, content); }
+    void addBlock(int index, ByteString content) {
+        blocksByIndex.put(index, content);
+    }
 
-@Override
+    @Override
     public void copyRange(ByteRange range, byte[] target) {
         if (copyPresentBlocks(range, ByteBuffer.wrap(target, 0, range.length())) > 0) {
             throw new IllegalArgumentException("the blocks of " + range + " were not read");
@@ -33,9 +34,12 @@ void addBlock(int index, ByteString content) { blocksByIndex.put(index, content)
     private ByteBuffer readRange(ByteRange range) {
         int offset = (int) (range.offset() % Blocks.BLOCK_BYTES);
         ByteString block = blocksByIndex.get(Blocks.getIndex(range.offset()));
-if (block != null && offset + range.length() <= block.size()) {
-return block.substring(offset, offset + range.length()).asReadOnlyByteBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
-}
+        if (block != null && offset + range.length() <= block.size()) {
+            return block.substring(offset, offset + range.length())
+                    .asReadOnlyByteBuffer()
+                    .slice()
+                    .order(ByteOrder.LITTLE_ENDIAN);
+        }
         byte[] content = new byte[range.length()];
         copyRange(range, content);
         return ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
@@ -51,7 +55,11 @@ return block.substring(offset, offset + range.length()).asReadOnlyByteBuffer().s
             if (block == null) {
                 absentCount++;
             } else {
-                Blocks.copyOverlap(block.asReadOnlyByteBuffer().slice(), (long) index * Blocks.BLOCK_BYTES, target, range.offset());
+                Blocks.copyOverlap(
+                        block.asReadOnlyByteBuffer().slice(),
+                        (long) index * Blocks.BLOCK_BYTES,
+                        target,
+                        range.offset());
             }
         }
         return absentCount;

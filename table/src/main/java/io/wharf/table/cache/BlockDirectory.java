@@ -1,9 +1,8 @@
 package io.wharf.table.cache;
 
-import com.google.protobuf.ByteString;
-
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
 import io.wharf.common.DiskReserve;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -16,7 +15,6 @@ import io.wharf.table.key.KeyIndex;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,6 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -54,7 +53,8 @@ final class BlockFetcher {
         BitSet ownBlocks = new BitSet();
         for (int index = blocks.nextSetBit(0); index >= 0; index = blocks.nextSetBit(index + 1)) {
             CompletableFuture<ByteString> fetch = new CompletableFuture<>();
-            CompletableFuture<ByteString> running = runningFetches.putIfAbsent(new BlockKey(object.getKey(), index), fetch);
+            CompletableFuture<ByteString> running =
+                    runningFetches.putIfAbsent(new BlockKey(object.getKey(), index), fetch);
             fetches.add(running == null ? fetch : running);
             if (running == null) {
                 ownFetches.add(fetch);
@@ -102,7 +102,8 @@ final class BlockFetcher {
                 ? downloadBlocks(object, checksums, ranges, kind)
                 : CompletableFuture.supplyAsync(
                         ReadStatistics.propagateScope(() -> tryReadFromPeer(home, object, checksums, ranges)
-                                .orElseGet(() -> FutureResults.awaitResult(downloadBlocks(object, checksums, ranges, kind)))),
+                                .orElseGet(() ->
+                                        FutureResults.awaitResult(downloadBlocks(object, checksums, ranges, kind)))),
                         Thread::startVirtualThread);
         return fetch.thenApply(contents -> {
             cacheBlocks(object, blocks, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
@@ -110,7 +111,8 @@ final class BlockFetcher {
         });
     }
 
-    private CompletableFuture<List<ByteString>> downloadBlocks(ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges, ReadKind kind) {
+    private CompletableFuture<List<ByteString>> downloadBlocks(
+            ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges, ReadKind kind) {
         return transfers
                 .startDownload(object, ranges, kind)
                 .thenApply(runs -> verifyBlocks(object, checksums, Blocks.selectBlocks(ranges), splitRuns(runs)));
@@ -133,11 +135,7 @@ final class BlockFetcher {
     /** A scan reads its blocks from the disk, so it waits for the write. */
     private void cacheBlocks(ObjectReference object, BitSet blocks, List<ByteString> contents, ReadKind kind) {
         if (kind == ReadKind.SCAN) {
-            directory.storeRanges(
-                    object,
-                    Blocks.listRuns(blocks, 1, object.getSizeBytes()),
-                    contents,
-                    kind);
+            directory.storeRanges(object, Blocks.listRuns(blocks, 1, object.getSizeBytes()), contents, kind);
         } else {
             visitBlocks(
                     blocks,

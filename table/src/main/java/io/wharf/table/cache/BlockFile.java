@@ -1,7 +1,6 @@
 package io.wharf.table.cache;
 
 import com.google.protobuf.ByteString;
-
 import io.wharf.table.encoding.ByteRange;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
@@ -101,7 +100,7 @@ record BlockFile(Path path) {
                     channel.position(range.offset());
                 }
                 contents.get(index).newInput().transferTo(output);
-endOffset = range.getEndOffset();
+                endOffset = range.getEndOffset();
             }
         }
     }

@@ -1,15 +1,15 @@
 package io.wharf.table.cache;
 
-import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.HashCommon;
-import com.google.protobuf.ByteString;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Policy;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,50 +19,52 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeapBlocks {
     private static final int OVERHEAD_BYTES = 128;
-private static final int FULL_MARGIN_DIVISOR = 16;
+    private static final int FULL_MARGIN_DIVISOR = 16;
 
-/** Hashes of keys. A race or a collision only changes which block is admitted. */
-private final int[] recentMisses;
+    /** Hashes of keys. A race or a collision only changes which block is admitted. */
+    private final int[] recentMisses;
 
-private final long capacityBytes;
+    private final long capacityBytes;
 
-/** Reading the size from the cache would take its lock. */
-private volatile long sizeBytes;
-
+    /** Reading the size from the cache would take its lock, for which a network thread must not wait. */
+    private final AtomicLong sizeBytes = new AtomicLong();
 
     private final Cache<BlockKey, ByteString> blocks;
-    private final Policy.Eviction<BlockKey, ByteString> eviction;
 
     /** It takes at most half of {@code cacheCapacityBytes}. */
     HeapBlocks(long cacheCapacityBytes) {
         capacityBytes = Math.min(cacheCapacityBytes / 2, MemoryUse.LOOKUP_BLOCKS.getLimitBytes());
-recentMisses = new int[Blocks.countBlocks(capacityBytes) + 1];
-blocks = MemoryPool.HEAP.registerCache(
+        recentMisses = new int[Blocks.countBlocks(capacityBytes) + 1];
+        blocks = MemoryPool.HEAP.registerCache(
                 MemoryUse.LOOKUP_BLOCKS,
                 Caffeine.newBuilder()
                         .maximumWeight(capacityBytes)
                         .weigher((BlockKey _, ByteString block) -> OVERHEAD_BYTES + block.size())
+                        .removalListener((_, block, _) -> sizeBytes.addAndGet(
+                                -Objects.requireNonNull(block).size()))
                         .executor(Runnable::run)
                         .build());
-        eviction = blocks.policy().eviction().orElseThrow();
     }
 
-    @Nullable ByteString findBlock(BlockKey key) { return blocks.getIfPresent(key); }
+    @Nullable
+    ByteString findBlock(BlockKey key) {
+        return blocks.getIfPresent(key);
+    }
 
-/** A full cache copies the block only at its second recent miss, and keeps it only if it is read more often than the one that it would replace. */
-void offerBlock(BlockKey key, ByteString content) {
-int hash = HashCommon.murmurHash3(key.hashCode());
-int slot = Math.floorMod(hash, recentMisses.length);
-if (recentMisses[slot] == hash || sizeBytes < capacityBytes - capacityBytes / FULL_MARGIN_DIVISOR) {
- // The content may be a slice of a larger reply.
- blocks.put(key, UnsafeByteOperations.unsafeWrap(content.toByteArray()));
-sizeBytes = getSizeBytes();
-}
-recentMisses[slot] = hash;
-}
+    /** A full cache copies the block only at its second recent miss, and keeps it only if it is read more often than the one that it would replace. */
+    void offerBlock(BlockKey key, ByteString content) {
+        int hash = HashCommon.murmurHash3(key.hashCode());
+        int slot = Math.floorMod(hash, recentMisses.length);
+        if (recentMisses[slot] == hash || sizeBytes.get() < capacityBytes - capacityBytes / FULL_MARGIN_DIVISOR) {
+            // The content may be a slice of a larger reply.
+            blocks.put(key, UnsafeByteOperations.unsafeWrap(content.toByteArray()));
+            sizeBytes.addAndGet(content.size());
+        }
+        recentMisses[slot] = hash;
+    }
 
-long getSizeBytes() {
-        return eviction.weightedSize().orElseThrow();
+    long getSizeBytes() {
+        return sizeBytes.get();
     }
 
     Set<String> listObjectKeys() {
@@ -71,7 +73,6 @@ long getSizeBytes() {
 
     void evictObjects(Set<String> objectKeys) {
         blocks.asMap().keySet().removeIf(key -> objectKeys.contains(key.objectKey()));
-sizeBytes = getSizeBytes();
     }
 
     void evictAllBlocks() {

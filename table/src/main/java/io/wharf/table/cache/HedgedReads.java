@@ -1,10 +1,5 @@
 package io.wharf.table.cache;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-
-import java.util.function.Predicate;
-
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +7,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a read that takes several times as long as usual, and returns the first result. Thread-safe. */
 final class HedgedReads {
@@ -32,35 +32,45 @@ final class HedgedReads {
     private static final Executor TIMER = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
 
     /** An asynchronous attempt asks only one replica, so after this further delay it is repeated without credit. */
-private static final long FAILOVER_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long FAILOVER_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-private record RunningRead(long hedgeTimeNanos, boolean isAsync, Runnable startHedge) {}
+    private record RunningRead(long hedgeTimeNanos, boolean isAsync, Runnable startHedge) {}
 
     private final Set<RunningRead> runningReads = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
 
-    // Guarded by this.
-    private long meanRoundTripNanos = MIN_DELAY_NANOS;
-    private int credit;
+    // Network threads update these, and must not wait for a lock.
+    private final AtomicLong meanRoundTripNanos = new AtomicLong(MIN_DELAY_NANOS);
+    private final AtomicInteger credit = new AtomicInteger();
 
     /**
- * The first attempt is that of {@code tryStartAsync}, with the contract of {@link io.wharf.store.AsyncRangeReader}, or else {@code read}
- * on its own thread. The result has the failure of the first blocking attempt, unless another has succeeded before it.
- */
-<T> CompletableFuture<T> startRead(long sizeBytes, Predicate<Consumer<@Nullable T>> tryStartAsync, Supplier<T> read) {
-long roundTripCount = 1 + sizeBytes / ROUND_TRIP_BYTES;
-long startNanos = System.nanoTime();
-CompletableFuture<T> result = new CompletableFuture<>();
-Consumer<@Nullable T> completeOrRead = value -> {
- if (value != null) { result.complete(value); } else if (!result.isDone()) { var _ = result.completeAsync(read, Thread::startVirtualThread); }
-};
-boolean isAsync = tryStartAsync.test(completeOrRead);
-if (!isAsync) { completeOrRead.accept(null); }
-RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), isAsync, () -> {
- var _ = isAsync ? result.completeAsync(read, Thread::startVirtualThread) : CompletableFuture.supplyAsync(read, Thread::startVirtualThread).thenAccept(result::complete);
-});
-runningReads.add(running);
-scheduleTimer();
+     * The first attempt is that of {@code tryStartAsync}, with the contract of {@link io.wharf.store.AsyncRangeReader}, or else {@code read}
+     * on its own thread. The result has the failure of the first blocking attempt, unless another has succeeded before it.
+     */
+    <T> CompletableFuture<T> startRead(
+            long sizeBytes, Predicate<Consumer<@Nullable T>> tryStartAsync, Supplier<T> read) {
+        long roundTripCount = 1 + sizeBytes / ROUND_TRIP_BYTES;
+        long startNanos = System.nanoTime();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Consumer<@Nullable T> completeOrRead = value -> {
+            if (value != null) {
+                result.complete(value);
+            } else if (!result.isDone()) {
+                var _ = result.completeAsync(read, Thread::startVirtualThread);
+            }
+        };
+        boolean isAsync = tryStartAsync.test(completeOrRead);
+        if (!isAsync) {
+            completeOrRead.accept(null);
+        }
+        RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), isAsync, () -> {
+            var _ = isAsync
+                    ? result.completeAsync(read, Thread::startVirtualThread)
+                    : CompletableFuture.supplyAsync(read, Thread::startVirtualThread)
+                            .thenAccept(result::complete);
+        });
+        runningReads.add(running);
+        scheduleTimer();
         return result.whenComplete((_, _) -> {
             runningReads.remove(running);
             recordRoundTrip((System.nanoTime() - startNanos) / roundTripCount);
@@ -78,25 +88,26 @@ scheduleTimer();
         long nowNanos = System.nanoTime();
         runningReads.forEach(read -> {
             long lateNanos = nowNanos - read.hedgeTimeNanos;
-if (lateNanos >= 0 && ((read.isAsync && lateNanos >= FAILOVER_DELAY_NANOS) || tryTakeCredit()) && runningReads.remove(read)) {
-read.startHedge.run();
+            if (lateNanos >= 0
+                    && ((read.isAsync && lateNanos >= FAILOVER_DELAY_NANOS) || tryTakeCredit())
+                    && runningReads.remove(read)) {
+                read.startHedge.run();
             }
         });
         scheduleTimer();
     }
 
-    private synchronized long computeDelayNanos(long roundTripCount) {
-        return Math.max(MIN_DELAY_NANOS, DELAY_FACTOR * meanRoundTripNanos * roundTripCount);
+    private long computeDelayNanos(long roundTripCount) {
+        return Math.max(MIN_DELAY_NANOS, DELAY_FACTOR * meanRoundTripNanos.get() * roundTripCount);
     }
 
-    private synchronized boolean tryTakeCredit() {
-        boolean hasCredit = credit >= READS_PER_HEDGE;
-        credit -= hasCredit ? READS_PER_HEDGE : 0;
-        return hasCredit;
+    private boolean tryTakeCredit() {
+        return credit.getAndUpdate(count -> count >= READS_PER_HEDGE ? count - READS_PER_HEDGE : count)
+                >= READS_PER_HEDGE;
     }
 
-    private synchronized void recordRoundTrip(long nanos) {
-        meanRoundTripNanos += (nanos - meanRoundTripNanos) / SMOOTHING_DIVISOR;
-        credit = Math.min(MAX_CREDIT, credit + 1);
+    private void recordRoundTrip(long nanos) {
+        meanRoundTripNanos.updateAndGet(mean -> mean + (nanos - mean) / SMOOTHING_DIVISOR);
+        credit.updateAndGet(count -> Math.min(MAX_CREDIT, count + 1));
     }
 }

@@ -1,10 +1,8 @@
 package io.wharf.table.cache;
 
 import com.google.protobuf.ByteString;
-
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.proto.ObjectReference;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

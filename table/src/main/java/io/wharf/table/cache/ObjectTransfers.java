@@ -1,11 +1,5 @@
 package io.wharf.table.cache;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.wharf.store.AsyncRangeReader;
-
-import java.util.function.Predicate;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -15,6 +9,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.store.AsyncRangeReader;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
@@ -31,9 +26,12 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Uploads and downloads with checksums. An absent object is error 72000, and an unavailable store is 57P03. */
 public final class ObjectTransfers {
@@ -85,14 +83,16 @@ public final class ObjectTransfers {
     }
 
     /** The caller verifies the content. Unless {@code kind} is a scan, a network thread may run the result's dependents. */
-CompletableFuture<List<ByteString>> startDownload(ObjectReference object, List<ByteRange> ranges, ReadKind kind) {
-String key = object.getKey();
+    CompletableFuture<List<ByteString>> startDownload(ObjectReference object, List<ByteRange> ranges, ReadKind kind) {
+        String key = object.getKey();
         long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
         statistics.recordFetch(ranges.size(), sizeBytes);
         List<ObjectStore.Range> storeRanges =
                 Lists.transform(ranges, range -> new ObjectStore.Range(range.offset(), range.length()));
-        Predicate<Consumer<@Nullable List<ByteString>>> tryStartAsync = callback -> kind != ReadKind.SCAN && store instanceof AsyncRangeReader reader && reader.tryStartRead(key, storeRanges, callback);
-return hedgedReads.startRead(sizeBytes, tryStartAsync, () -> {
+        Predicate<Consumer<@Nullable List<ByteString>>> tryStartAsync = callback -> kind != ReadKind.SCAN
+                && store instanceof AsyncRangeReader reader
+                && reader.tryStartRead(key, storeRanges, callback);
+        return hedgedReads.startRead(sizeBytes, tryStartAsync, () -> {
             List<ByteString> contents =
                     callStore(key, () -> store.getRanges(key, storeRanges)).orElseThrow(() -> createAbsentError(key));
             if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {

@@ -12,10 +12,13 @@ import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A file's key index while the node has no copy of it. Its Bloom filter may be cached by itself. Thread-safe. */
@@ -28,6 +31,8 @@ public final class RemoteKeyIndex {
 
     /** The bytes whose download takes as long as a round trip. */
     private static final int ROUND_TRIP_BYTES = 256 << 10;
+
+    private static final int MAX_SPARSE_KEY_COUNT = 16;
 
     private final StoredFile file;
     private final TableStorage storage;
@@ -58,14 +63,14 @@ public final class RemoteKeyIndex {
         if (codes.isEmpty()) {
             return Optional.empty();
         }
-        long readBytes = ROUND_TRIP_BYTES + (long) codes.size() * ObjectTrailer.BLOCK_BYTES;
-        MappedIndexes.Kind kind =
-                file.hasDenseKeys() ? MappedIndexes.Kind.DENSE_KEY_INDEX : MappedIndexes.Kind.KEY_INDEX;
+        long readBytes = estimateReadBytes(codes.size());
         if (codes.size() == codeLimit
-                || storage.getMappedIndexes().admitMapping(kind, object.getKey(), object.getSizeBytes(), readBytes)) {
+                || storage.getMappedIndexes()
+                        .admitMapping(
+                                MappedIndexes.Kind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {
             return Optional.of(file.loadKeyIndex());
         }
-        storage.getMappedIndexes().recordRead(kind, object, readBytes, file::loadKeyIndex);
+        recordRead(codes.size());
         AbsentCodes absentCodes = filter == null && codes.size() > MAX_UNFILTERED_PROBE_COUNT && !file.hasDenseKeys()
                 ? storage.getObjectReader()
                         .loadMetadata(object, AbsentCodes.class, AbsentCodes::new, _ -> AbsentCodes.MAX_HEAP_BYTES)
@@ -82,6 +87,38 @@ public final class RemoteKeyIndex {
             missCount.addAndGet(codes.size());
         }
         return subset;
+    }
+
+    /** Starts {@link #loadEntries} and returns the wait for it. Returns null unless that is one read of a few blocks. */
+    public @Nullable Supplier<Optional<KeyIndex>> tryStartLoad(ProbeKeys keys, IntPredicate isDeleted) {
+        KeyIndexReader reader = isSparseSearch(keys.countKeys())
+                ? storage.getBlockCache().findMetadata(object, KeyIndexReader.class)
+                : null;
+        if (reader == null || !reader.hasOnlyCodes()) {
+            return null;
+        }
+        long[] codes = collectCodes(keys, null, Integer.MAX_VALUE).toLongArray();
+        Arrays.sort(codes);
+        recordRead(codes.length);
+        Supplier<List<ByteBuffer>> runCodes = storage.getObjectReader().startRead(object, reader.listCodeRanges(codes));
+        return () -> reader.readSubset(codes, runCodes.get(), isDeleted, _ -> {});
+    }
+
+    private void recordRead(int codeCount) {
+        MappedIndexes.Kind kind =
+                isSparseSearch(codeCount) ? MappedIndexes.Kind.DENSE_KEY_INDEX : MappedIndexes.Kind.KEY_INDEX;
+        storage.getMappedIndexes().recordRead(kind, object, estimateReadBytes(codeCount), file::loadKeyIndex);
+    }
+
+    /** Returns whether {@code keyCount} keys each need one block of an index that is much larger. */
+    private boolean isSparseSearch(long keyCount) {
+        return file.hasDenseKeys()
+                && keyCount <= MAX_SPARSE_KEY_COUNT
+                && object.getSizeBytes() > 2 * estimateReadBytes(MAX_SPARSE_KEY_COUNT);
+    }
+
+    private static long estimateReadBytes(int codeCount) {
+        return ROUND_TRIP_BYTES + (long) codeCount * ObjectTrailer.BLOCK_BYTES;
     }
 
     /** Returns null if the filter is useless or does not fit in the cache. */

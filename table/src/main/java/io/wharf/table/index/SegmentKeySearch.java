@@ -1,6 +1,7 @@
 package io.wharf.table.index;
 
 import com.google.common.collect.Lists;
+import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyLookup;
@@ -12,6 +13,8 @@ import io.wharf.table.state.TableSegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,12 +89,10 @@ public final class SegmentKeySearch {
         for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
             List<DeferredFile> group =
                     candidates.stream().filter(this::hasPendingKey).toList();
-            List<Optional<KeyIndex>> indexes = candidates
-                    .getFirst()
-                    .file
-                    .getStorage()
-                    .getIndexReaders()
-                    .mapInParallel(group.stream().map(this::prepareRead).toList(), Supplier::get);
+            List<Supplier<Optional<KeyIndex>>> reads = group.stream()
+                    .map(deferred -> startRead(deferred, group.size() > 1))
+                    .toList();
+            List<Optional<KeyIndex>> indexes = reads.stream().map(Supplier::get).toList();
             for (int index = 0; index < group.size(); index++) {
                 DeferredFile deferred = group.get(index);
                 indexes.get(index)
@@ -109,8 +110,17 @@ public final class SegmentKeySearch {
         return lookup.hasPendingKey(deferred.firstRank, deferred.endRank);
     }
 
-    private Supplier<Optional<KeyIndex>> prepareRead(DeferredFile deferred) {
+    /** Returns the wait for the entries of the pending keys. */
+    private Supplier<Optional<KeyIndex>> startRead(DeferredFile deferred, boolean hasConcurrentReads) {
         ProbeKeys keys = lookup.selectKeys(deferred.firstRank, deferred.endRank);
-        return () -> deferred.file.loadKeyIndex(keys, deferred.segment.getMask()::isDeleted);
+        IntPredicate isDeleted = deferred.segment.getMask()::isDeleted;
+        Supplier<Optional<KeyIndex>> started = deferred.file.tryStartKeyIndexLoad(keys, isDeleted);
+        Supplier<Optional<KeyIndex>> load = () -> deferred.file.loadKeyIndex(keys, isDeleted);
+        if (started != null || !hasConcurrentReads) {
+            return started != null ? started : load;
+        }
+        CompletableFuture<Optional<KeyIndex>> task =
+                deferred.file.getStorage().getIndexReaders().submitTask(Cancellation.propagateCancellation(load));
+        return () -> Cancellation.awaitCancellably(task);
     }
 }

@@ -49,7 +49,25 @@ public final class KeyIndexReader {
      * {@code absentCodeListener} receives each code that no row has, live or deleted.
      */
     public Optional<KeyIndex> readSubset(long[] codes, IntPredicate isDeleted, LongConsumer absentCodeListener) {
-        List<Row> storedRows = readRows(codes);
+        return readSubset(codes, reader.readRanges(listCodeRanges(codes)), isDeleted, absentCodeListener);
+    }
+
+    /** Returns whether a search reads nothing but {@link #listCodeRanges}. */
+    public boolean hasOnlyCodes() {
+        return !layout.hasPositions() && !layout.hasStrings();
+    }
+
+    /** Returns the ranges that a search for the ascending {@code codes} reads first. */
+    public List<ByteRange> listCodeRanges(long[] codes) {
+        return listRuns(codes).stream()
+                .map(run -> getRunRange(layout.getCodesOffset(), getCodeBytes(), run))
+                .toList();
+    }
+
+    /** Like the other overload, given the content of {@link #listCodeRanges}. */
+    public Optional<KeyIndex> readSubset(
+            long[] codes, List<ByteBuffer> runCodes, IntPredicate isDeleted, LongConsumer absentCodeListener) {
+        List<Row> storedRows = readRows(codes, runCodes);
         long[] storedCodes = storedRows.stream().mapToLong(Row::code).sorted().toArray();
         Arrays.stream(codes)
                 .filter(code -> Arrays.binarySearch(storedCodes, code) < 0)
@@ -72,16 +90,21 @@ public final class KeyIndexReader {
     }
 
     /** A run is the entries from one fence to the next. */
-    private List<Row> readRows(long[] codes) {
-        List<Integer> runs = Arrays.stream(codes)
+    private List<Integer> listRuns(long[] codes) {
+        return Arrays.stream(codes)
                 .mapToObj(this::listRuns)
                 .flatMap(IntStream::boxed)
                 .distinct()
                 .toList();
-        int codeBytes = layout.narrowCodes() ? Integer.BYTES : Long.BYTES;
-        List<ByteBuffer> runCodes = reader.readRanges(runs.stream()
-                .map(run -> getRunRange(layout.getCodesOffset(), codeBytes, run))
-                .toList());
+    }
+
+    private int getCodeBytes() {
+        return layout.narrowCodes() ? Integer.BYTES : Long.BYTES;
+    }
+
+    private List<Row> readRows(long[] codes, List<ByteBuffer> runCodes) {
+        List<Integer> runs = listRuns(codes);
+        int codeBytes = getCodeBytes();
         // Until the positions are read, each row has the number of its entry instead.
         List<Row> rows = new ArrayList<>();
         for (int runIndex = 0; runIndex < runs.size(); runIndex++) {

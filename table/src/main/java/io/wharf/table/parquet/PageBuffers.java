@@ -5,9 +5,9 @@ import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.encoding.ByteReader;
 import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 
 /** The reusable memory in which one thread decompresses and decodes pages. Allocating it takes longer than reading a row. */
 final class PageBuffers implements AutoCloseable {
@@ -15,8 +15,9 @@ final class PageBuffers implements AutoCloseable {
     record Page(PageHeaderFields header, ByteReader content) {}
 
     private static final int MAX_RETAINED_BYTES = 256 << 10;
-    private static final BlockingDeque<PageBuffers> IDLE_BUFFERS =
-            new LinkedBlockingDeque<>(Runtime.getRuntime().availableProcessors());
+    private static final Deque<PageBuffers> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
+    private static final Semaphore IDLE_PERMITS =
+            new Semaphore(Runtime.getRuntime().availableProcessors());
 
     private final PageDecoder decoder = new PageDecoder();
     private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
@@ -26,13 +27,19 @@ final class PageBuffers implements AutoCloseable {
     private PageBuffers() {}
 
     static PageBuffers acquireBuffers() {
-        return Objects.requireNonNullElseGet(IDLE_BUFFERS.pollLast(), PageBuffers::new);
+        PageBuffers idle = IDLE_BUFFERS.pollLast();
+        if (idle == null) {
+            return new PageBuffers();
+        }
+        IDLE_PERMITS.release();
+        return idle;
     }
 
     @Override
     public void close() {
-        if (Math.max(storedBytes.length, decompressedBytes.length) > MAX_RETAINED_BYTES
-                || !IDLE_BUFFERS.offerLast(this)) {
+        if (Math.max(storedBytes.length, decompressedBytes.length) <= MAX_RETAINED_BYTES && IDLE_PERMITS.tryAcquire()) {
+            IDLE_BUFFERS.addLast(this);
+        } else {
             decompressor.close();
         }
     }

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A data file with its row ids, as part of a table that has the given key columns. */
@@ -165,6 +166,11 @@ public final class StoredFile implements DataFile, SegmentRows {
         return keyRange.lowerLow() == 0
                 && keyRange.upperLow() == 0
                 && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * getRowCount()) < 0;
+    }
+
+    /** See {@link RemoteKeyIndex#tryStartLoad}. */
+    public @Nullable Supplier<Optional<KeyIndex>> tryStartKeyIndexLoad(ProbeKeys keys, IntPredicate isDeleted) {
+        return readsKeyIndexByRange() ? getRemoteKeyIndex().tryStartLoad(keys, isDeleted) : null;
     }
 
     public boolean hasKeyColumns() {

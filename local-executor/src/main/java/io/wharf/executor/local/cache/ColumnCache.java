@@ -222,10 +222,10 @@ public final class ColumnCache implements AutoCloseable {
     }
 
     long countCacheableRows(long rowBytes) {
-return ColumnStorage.MAX_HEAP_ROW_COUNT + storage.getDiskCapacityBytes() / rowBytes;
-}
+        return ColumnStorage.MAX_HEAP_ROW_COUNT + storage.getDiskCapacityBytes() / rowBytes;
+    }
 
-boolean hasFreeDiskCapacity(long sizeBytes) {
+    boolean hasFreeDiskCapacity(long sizeBytes) {
         return sizeBytes <= storage.getFreeDiskBytes() - storage.getDiskCapacityBytes() / 3;
     }
 

@@ -43,6 +43,8 @@ public final class TableCache {
     /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
     private static final int MAX_VISITED_FILE_COUNT = 10_000;
 
+    private static final int LARGE_TABLE_WARMING_DIVISOR = 2;
+
     /** Some live rows of one segment. */
     public record SegmentRows(SegmentReader reader, IntArrayList positions) {
         /** Returns the same rows as a segment of their own, which has only {@code columns}, with {@code values}. */
@@ -118,7 +120,9 @@ public final class TableCache {
      */
     public List<ColdFile> listColdFiles(
             TableSnapshot table, List<SegmentReader> readers, List<ColumnUse> uses, boolean hasStoredIndex) {
-        ColumnDemand demand = usage.createDemand(uses, !hasStoredIndex || (cache.hasFreeDiskCapacity(0) && table.getRowCount() <= countCacheableRows(uses)));
+        ColumnDemand demand = usage.createDemand(
+                uses,
+                !hasStoredIndex || (cache.hasFreeDiskCapacity(0) && table.getRowCount() <= countCacheableRows(uses)));
         if (!demand.isScan()) {
             readers.forEach(TableCache::countLookup);
         }
@@ -135,7 +139,7 @@ public final class TableCache {
     }
 
     /** Returns for how many rows an empty cache could hold {@code uses}. */
-public long countCacheableRows(List<ColumnUse> uses) {
+    public long countCacheableRows(List<ColumnUse> uses) {
         long rowBytes = 0;
         for (ColumnUse use : uses) {
             rowBytes += use.estimateRowBytes();
@@ -286,9 +290,16 @@ public long countCacheableRows(List<ColumnUse> uses) {
         List<DataFile> dataFiles = NewestFiles.listFiles(table).stream()
                 .filter(workingSet::containsFile)
                 .toList();
+        // A single lookup puts an old file in the working set, so a large table gets only its newest files, at a
+        // priority that yields to scans.
+        boolean fits = table.getRowCount() <= countCacheableRows(scanUses);
+        AtomicLong remainingRowCount =
+                new AtomicLong(fits ? Long.MAX_VALUE : countCacheableRows(scanUses) / LARGE_TABLE_WARMING_DIVISOR);
         startWarming(
-                        dataFiles,
-                        usage.createDemand(scanUses, true),
+                        dataFiles.stream()
+                                .takeWhile(file -> remainingRowCount.getAndAdd(-file.getRowCount()) > 0)
+                                .toList(),
+                        usage.createDemand(scanUses, fits),
                         cache.getPools().getBackgroundLoaders())
                 .forEach(FutureResults::awaitResult);
     }

@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +59,9 @@ record SegmentSelector(
     private static final int MAX_CACHED_SEARCH_FILE_COUNT = 2048;
 
     /** A query with a limit reads few values of its columns, so it prefers a stored index once they would take this part of the cache. */
-private static final int LIMIT_CACHE_DIVISOR = 4;
+    private static final int LIMIT_CACHE_DIVISOR = 4;
 
-private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
+    private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
 
     private record ProbeResult(IndexProbe probe, Positions positions) {}
 
@@ -93,8 +92,17 @@ private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
         if (segments != null) {
             return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
         }
-        BoundScan scan = new StoredIndexSelector(this, storedIndexes, probes).trySelectRows(table.getRowCount(), firstRows);
-        return scan != null ? scan : scanReaders(openSegments(table.selectSegments(bindFileTest())), uses, probes, columnProbes, List.of(), null);
+        BoundScan scan =
+                new StoredIndexSelector(this, storedIndexes, probes).trySelectRows(table.getRowCount(), firstRows);
+        return scan != null
+                ? scan
+                : scanReaders(
+                        openSegments(table.selectSegments(bindFileTest())),
+                        uses,
+                        probes,
+                        columnProbes,
+                        List.of(),
+                        null);
     }
 
     /** Returns the equality by which groups of files can serve this scan, or null. A scan that may stop after a few files needs none. */
