@@ -19,8 +19,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -175,14 +177,26 @@ final class FileBlobStore implements BlobStore {
 
     @Override
     public @Nullable ByteString readBlocks(BlobBlocks blocks) {
-        ByteBuffer buffer = ByteBuffer.allocate(BlobFormat.getEncodedLength(blocks));
+        return readChunks(List.of(blocks));
+    }
+
+    @Override
+    public @Nullable ByteString readChunks(List<BlobBlocks> chunks) {
+        BlobBlocks blocks = chunks.getFirst();
         try (FileChannel file = FileChannel.open(getBlobFile(blocks.getBlobId()))) {
-            FileChannels.readFully(file, getFileOffset(blocks), buffer);
-            ByteString data = UnsafeByteOperations.unsafeWrap(buffer.array());
-            if (BlobFormat.verifyBlocks(blocks.toBuilder().setData(data).build())) {
-                return data;
+            List<ByteString> contents = new ArrayList<>(chunks.size());
+            for (BlobBlocks chunk : chunks) {
+                blocks = chunk;
+                ByteBuffer buffer = ByteBuffer.allocate(BlobFormat.getEncodedLength(chunk));
+                FileChannels.readFully(file, getFileOffset(chunk), buffer);
+                contents.add(UnsafeByteOperations.unsafeWrap(buffer.array()));
+                if (!BlobFormat.verifyBlocks(
+                        chunk.toBuilder().setData(contents.getLast()).build())) {
+                    reportDamage(chunk, "checksum mismatch");
+                    return null;
+                }
             }
-            reportDamage(blocks, "checksum mismatch");
+            return ByteString.copyFrom(contents);
         } catch (NoSuchFileException e) {
             return null;
         } catch (IOException | UncheckedIOException e) {

@@ -3,6 +3,8 @@ package io.wharf.store.replica;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.DiskUsage;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A node's blobs. Thread-safe. */
@@ -24,6 +26,15 @@ public interface BlobStore {
     /** Returns the verified, encoded data of the blocks, or null if it is absent or corrupt. */
     @Nullable
     ByteString readBlocks(BlobBlocks blocks);
+
+    /** Returns the concatenated results of {@link #readBlocks} for {@code chunks} of one blob, or null if one of them is. */
+    default @Nullable ByteString readChunks(List<BlobBlocks> chunks) {
+        List<ByteString> contents = chunks.stream()
+                .map(this::readBlocks)
+                .takeWhile(Objects::nonNull)
+                .toList();
+        return contents.size() == chunks.size() ? ByteString.copyFrom(contents) : null;
+    }
 
     /** Removes the blob if it exists, without waiting for the disk. */
     void removeBlob(ByteString blobId);

@@ -202,14 +202,10 @@ public final class NodeReplicas {
         }
         if (request.hasReadBlocks()) {
             // A blob never changes, so any copy will do.
-            ByteString data = ByteString.EMPTY;
-            for (BlobBlocks blocks : BlobFormat.listReadBlocks(request)) {
-                ByteString blockData = blobs.readBlocks(blocks);
-                if (blockData == null) {
-                    verifier.reportFailedRead(blocks);
-                    return Messages.createReply(Reply.Code.NO_BLOB);
-                }
-                data = data.concat(blockData);
+            ByteString data = blobs.readChunks(BlobFormat.listReadBlocks(request));
+            if (data == null) {
+                verifier.reportFailedRead(request.getReadBlocks());
+                return Messages.createReply(Reply.Code.NO_BLOB);
             }
             return Messages.createReply(Reply.Code.OK).setData(data);
         }

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.SqlState;
@@ -53,7 +54,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     private final HeapBlocks heapBlocks;
     private final LookupBlockWriter lookupWriter;
     private final BlockFetcher fetcher;
-    private final SharedLoads<String, BlockChecksums> checksumLoads = new SharedLoads<>();
+    private final SharedLoads<MetadataKey, Object> metadataLoads = new SharedLoads<>();
     private final MemoryLimiter prefetchMemory = new MemoryLimiter(MemoryUse.READ_AHEAD);
     private final Cache<MetadataKey, Metadata> metadata = MemoryPool.HEAP.registerCache(
             MemoryUse.OBJECT_METADATA,
@@ -83,7 +84,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
             return start.get();
         }
         Supplier<Supplier<T>> started = transfers.startCancellableRead(
-                () -> CompletableFuture.supplyAsync(ReadStatistics.propagateScope(start), Thread::startVirtualThread));
+                () -> CompletableFuture.supplyAsync(ReadStatistics.propagateScope(start), FetchThreads::startThread));
         return () -> started.get().get();
     }
 
@@ -152,12 +153,18 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
 
     @Override
     public <T> T loadMetadata(ObjectReference object, Class<T> type, Supplier<T> loader, ToIntFunction<T> weigher) {
-        T value = findMetadata(object, type);
-        if (value == null) {
-            value = loader.get();
-            metadata.put(new MetadataKey(object.getKey(), type), new Metadata(value, weigher.applyAsInt(value)));
+        T cached = findMetadata(object, type);
+        if (cached != null) {
+            return cached;
         }
-        return value;
+        MetadataKey key = new MetadataKey(object.getKey(), type);
+        Supplier<Object> load = () -> {
+            T value = loader.get();
+            metadata.put(key, new Metadata(value, weigher.applyAsInt(value)));
+            return value;
+        };
+        // The cancellation of one statement must not fail the load of another.
+        return type.cast(Cancellation.findCurrent() == null ? metadataLoads.loadValue(key, load) : load.get());
     }
 
     /** Like {@link #readRanges(ObjectReference, List)}, for a lookup of another node. It asks no further node. */
@@ -300,7 +307,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         if (Blocks.countBytes(missing) > directory.getWindowCapacityBytes()) {
             return CompletableFuture.completedFuture(null);
         }
-        Executor threads = ReadStatistics.wrapExecutor(Thread::startVirtualThread);
+        Executor threads = ReadStatistics.wrapExecutor(FetchThreads::startThread);
         return CompletableFuture.allOf(
                 Lists.partition(
                                 Blocks.listRuns(missing, 1, object.getSizeBytes()),
@@ -321,8 +328,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         BlockChecksums cachedChecksums = readCachedChecksums(object, kind);
         return cachedChecksums != null
                 ? cacheResult.apply(() -> cachedChecksums)
-                : transfers.readCancellably(() -> checksumLoads.loadValue(
-                        object.getKey(), () -> cacheResult.apply(() -> fetchChecksums(object, kind))));
+                : transfers.readCancellably(() -> cacheResult.apply(() -> fetchChecksums(object, kind)));
     }
 
     /** Returns false if the batch was abandoned. */

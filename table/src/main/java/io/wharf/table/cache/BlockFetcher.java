@@ -104,7 +104,7 @@ final class BlockFetcher {
                         ReadStatistics.propagateScope(() -> tryReadFromPeer(home, object, checksums, ranges)
                                 .orElseGet(() ->
                                         FutureResults.awaitResult(downloadBlocks(object, checksums, ranges, kind)))),
-                        Thread::startVirtualThread);
+                        FetchThreads::startThread);
         return fetch.thenApply(contents -> {
             cacheBlocks(object, blocks, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
             return contents;

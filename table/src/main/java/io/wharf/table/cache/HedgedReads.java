@@ -56,7 +56,7 @@ final class HedgedReads {
             if (value != null) {
                 result.complete(value);
             } else if (!result.isDone()) {
-                var _ = result.completeAsync(read, Thread::startVirtualThread);
+                var _ = result.completeAsync(read, FetchThreads::startThread);
             }
         };
         boolean isAsync = tryStartAsync.test(completeOrRead);
@@ -65,8 +65,8 @@ final class HedgedReads {
         }
         RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), isAsync, () -> {
             var _ = isAsync
-                    ? result.completeAsync(read, Thread::startVirtualThread)
-                    : CompletableFuture.supplyAsync(read, Thread::startVirtualThread)
+                    ? result.completeAsync(read, FetchThreads::startThread)
+                    : CompletableFuture.supplyAsync(read, FetchThreads::startThread)
                             .thenAccept(result::complete);
         });
         runningReads.add(running);

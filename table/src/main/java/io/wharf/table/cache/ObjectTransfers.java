@@ -109,7 +109,7 @@ public final class ObjectTransfers {
         return Cancellation.findCurrent() == null
                 ? read.get()
                 : startCancellableRead(() -> CompletableFuture.supplyAsync(
-                                ReadStatistics.propagateScope(read), Thread::startVirtualThread))
+                                ReadStatistics.propagateScope(read), FetchThreads::startThread))
                         .get();
     }
 

@@ -34,6 +34,8 @@ public final class RemoteKeyIndex {
 
     private static final int MAX_SPARSE_KEY_COUNT = 16;
 
+    private static final int SMALL_INDEX_DIVISOR = 32;
+
     private final StoredFile file;
     private final TableStorage storage;
     private final ObjectReference object;
@@ -64,7 +66,11 @@ public final class RemoteKeyIndex {
             return Optional.empty();
         }
         long readBytes = estimateReadBytes(codes.size());
+        // A join with a small table must not read its index by range because a large table has filled the cache.
+        boolean isCheaperWhole = readBytes >= 2 * object.getSizeBytes()
+                && object.getSizeBytes() <= storage.getOptions().cacheCapacityBytes() / SMALL_INDEX_DIVISOR;
         if (codes.size() == codeLimit
+                || isCheaperWhole
                 || storage.getMappedIndexes()
                         .admitMapping(
                                 MappedIndexes.Kind.KEY_INDEX, object.getKey(), object.getSizeBytes(), readBytes)) {

@@ -56,7 +56,12 @@ final class ColumnEvictor implements RevocableMemory {
         Ranking current = ranking;
         if (current.clockSeconds != ColumnCache.getClockSeconds()
                 || Math.abs(current.freeDiskBytes - storage.getFreeDiskBytes()) > getSlackBytes()) {
-            current = new Ranking(ColumnCache.getClockSeconds(), storage.getFreeDiskBytes(), rankCandidates());
+            current = new Ranking(
+                    ColumnCache.getClockSeconds(),
+                    storage.getFreeDiskBytes(),
+                    rankCandidates().stream()
+                            .filter(candidate -> candidate.diskBytes > 0)
+                            .toList());
             ranking = current;
         }
         long evictableBytes = 0;

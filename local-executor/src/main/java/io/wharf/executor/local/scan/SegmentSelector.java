@@ -88,7 +88,9 @@ record SegmentSelector(
         if (key != null) {
             return selectByFileGroups(key, uses, columnProbes);
         }
-        List<Segment> segments = storedIndexes.isEmpty() ? table.selectSegments(bindFileTest()) : trySelectSegments(cache.countCacheableRows(uses) / (firstRows == null ? 1 : LIMIT_CACHE_DIVISOR));
+        List<Segment> segments = storedIndexes.isEmpty()
+                ? table.selectSegments(bindFileTest())
+                : trySelectSegments(cache.countCacheableRows(uses) / (firstRows == null ? 1 : LIMIT_CACHE_DIVISOR));
         if (segments != null) {
             return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
         }
@@ -127,9 +129,7 @@ record SegmentSelector(
             rows = search.readRows(valueUses, getMaxGatheredRowCount());
         }
         List<SegmentReader> readers = openSegments(
-                search == null
-                        ? table.selectSegments(bindFileTest())
-                        : pruneSegments(search.getRemainingSegments()));
+                search == null ? table.selectSegments(bindFileTest()) : pruneSegments(search.getRemainingSegments()));
         groups.recordVisits(readers, valueUses);
         BoundScan scan = scanReaders(readers, uses, probes, probes, List.of(), null);
         return search == null || rows == null
