@@ -71,4 +71,6 @@ public record FunctionDefinition(
         return new FunctionDefinition(
                 id, newSchemaName, newName, parameters, results, attributes, bodySql, searchPath, comments);
     }
+
+public FunctionDefinition withBodySql(String newSql) { return new FunctionDefinition(id, schemaName, functionName, parameters, results, attributes, newSql, searchPath, comments); }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.Objects;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -68,6 +69,7 @@ final class BindContext {
     private final IdentityHashMap<TableSyntax, Plan.TableScan> lockedScans = new IdentityHashMap<>(0);
     private final RepeatedSubqueries repeatedSubqueries = new RepeatedSubqueries();
     private final ZonedLiterals zonedLiterals;
+private @Nullable ZonedLiterals bodyLiterals;
     private @Nullable String source;
     private @Nullable Map<Integer, SqlType> literalTypes;
     private long remainingNodeCount;
@@ -330,7 +332,7 @@ final class BindContext {
 
     /** Remembers where this instance of {@code expression} was written, for errors that are found later. */
     Expression recordOffset(Expression expression, int offset) {
-        if ((source != null || literalTypes != null) && !isInFunction()) {
+        if (((source != null || literalTypes != null) && !isInFunction()) || findBodyLiterals() != null) {
             sourceOffsets.put(expression, offset);
         }
         return expression;
@@ -521,4 +523,16 @@ final class BindContext {
                 ? error
                 : error.withPosition(SourcePositions.toPosition(source, offset));
     }
+
+/** Starts a recording of the literals in the body of the outermost function. */
+ZonedLiterals recordBodyLiterals() {
+bodyLiterals = new ZonedLiterals(environment.literalTimeZone());
+bodyLiterals.startRecording();
+return bodyLiterals;
+}
+
+void recordLiteral(int offset, Object value, SqlType type) {
+Objects.requireNonNullElse(findBodyLiterals(), zonedLiterals).recordLiteral(offset, value, type); }
+
+private @Nullable ZonedLiterals findBodyLiterals() { return expandedFunctions.size() == 1 && !isInStoredText() ? bodyLiterals : null; }
 }

@@ -135,7 +135,7 @@ final class Coercions {
             if (value == null) {
                 return null;
             }
-            context.getZonedLiterals().recordLiteral(syntax.offset(), value, type);
+            context.recordLiteral(syntax.offset(), value, type);
             return new Expression.Constant(type, value);
         } catch (WharfException _) {
             return null;
@@ -236,7 +236,7 @@ final class Coercions {
         } else if (((Expression.Constant) expression).value() instanceof String text) {
             try {
                 Object value = LegacySpellings.parseLiteral(context, text, baseType);
-                context.getZonedLiterals().recordLiteral(context.findOffset(expression), value, baseType);
+                context.recordLiteral(context.findOffset(expression), value, baseType);
                 if (castContext != CastContext.EXPLICIT) {
                     context.recordLiteralType(expression, baseType);
                 }

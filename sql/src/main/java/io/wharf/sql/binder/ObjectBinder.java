@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -350,8 +351,7 @@ final class ObjectBinder {
                 name,
                 parameters,
                 defineParameters(create.results()),
-                create.attributes(),
-                create.bodySql(),
+                create.searchPath() == null ? create.attributes() : Set.copyOf(Sets.union(create.attributes(), Set.of(FunctionDefinition.Attribute.STANDARD_BODY))), create.bodySql(),
                 create.searchPath() == null
                         ? listBodySchemas(schemaName)
                         : create.searchPath().stream()
@@ -360,8 +360,9 @@ final class ObjectBinder {
                                         && !SystemCatalog.isTemporarySchema(schema))
                                 .toList(),
                 replaced == null ? Map.of() : replaced.comments());
-        validateBody(function);
-        if (replaced == null) {
+        String zonedSql = validateBody(function);
+if (create.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY)) { function = function.withBodySql(zonedSql); }
+if (replaced == null) {
             return createObject(function);
         }
         if (!describeResult(replaced).equals(describeResult(function))) {
@@ -394,10 +395,11 @@ final class ObjectBinder {
                         .toList();
     }
 
-    /** Uses another context, because the creator needs no privilege on what the body reads. */
-    private void validateBody(FunctionDefinition function) {
+    /** Returns the body with {@link ZonedLiterals}. Uses another context, because the creator needs no privilege on what the body reads. */
+private String validateBody(FunctionDefinition function) {
         BindContext bodyContext = Binder.createContext(context.getEnvironment());
         bodyContext.markAsDefinitionOnly();
+ZonedLiterals literals = bodyContext.recordBodyLiterals();
         try {
             FunctionCalls.bindBody(
                     bodyContext,
@@ -410,6 +412,7 @@ final class ObjectBinder {
                 throw error;
             }
         }
+return literals.finishRecording(function.bodySql(), 0);
     }
 
     private Command dropObjects(ObjectSyntax.Drop drop) {

@@ -91,7 +91,6 @@ final class FunctionParser {
                 throw tokens.createUnsupported("a function with several statements");
             }
         } else if (tokens.accept("set", "search_path", "to") || tokens.accept("set", "search_path", "=")) {
-            attributes.add(Attribute.STANDARD_BODY);
             searchPath = tokens.parseList(() -> {
                 tokens.rejectFeature("SET search_path TO DEFAULT in a function", "default");
                 return tokens.parseOptionValue();
