@@ -72,5 +72,8 @@ public record FunctionDefinition(
                 id, newSchemaName, newName, parameters, results, attributes, bodySql, searchPath, comments);
     }
 
-public FunctionDefinition withBodySql(String newSql) { return new FunctionDefinition(id, schemaName, functionName, parameters, results, attributes, newSql, searchPath, comments); }
+    public FunctionDefinition withBodySql(String newSql) {
+        return new FunctionDefinition(
+                id, schemaName, functionName, parameters, results, attributes, newSql, searchPath, comments);
+    }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Valid queries that get an error, or the wrong one, from the general executor. */
 class QueryKnownIssuesTest {
@@ -57,7 +59,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "caller zone")
     void literalOfAStandardFunctionBodyKeepsTheCreatorsTimeZone() throws SQLException {
         cluster.executeSql("ingest-0", """
             SET timezone = 'Asia/Kathmandu';
@@ -69,17 +70,46 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "concurrent schema change")
-    void partitionLoadsWhileAParallelRestoreAddsTheKeyOfItsTable() throws SQLException {
+    void partitionLoadsWhileAParallelRestoreAddsTheKeyOfItsTable() throws SQLException, IOException {
         cluster.executeSql(
                 "ingest-0",
                 "CREATE TABLE visits (id int) PARTITION BY LIST (id); CREATE TABLE all_visits PARTITION OF visits DEFAULT");
         try (Connection connection = cluster.openConnection("ingest-0")) {
-            TestCluster.executeSql(connection, "BEGIN; TRUNCATE all_visits; INSERT INTO all_visits VALUES (1)");
+            TestCluster.executeSql(connection, "BEGIN; TRUNCATE all_visits");
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY all_visits FROM STDIN", new StringReader("2\n3\n"));
             cluster.executeSql("ingest-0", "ALTER TABLE ONLY visits ADD PRIMARY KEY (id)");
             TestCluster.executeSql(connection, "COMMIT");
         }
-        assertThat(queryValue("SELECT count(*) FROM visits")).isEqualTo("1");
+        assertThat(queryValue("SELECT count(*) FROM visits")).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ADD PRIMARY KEY (id)",
+                "ADD UNIQUE (id)",
+                "ALTER note SET NOT NULL",
+                "ADD CHECK (id > 1)",
+                "ADD FOREIGN KEY (id) REFERENCES callers"
+            })
+    void copyObeysAConstraintThatIsAddedBeforeItsCommit(String action) throws SQLException, IOException {
+        cluster.executeSql(
+                "ingest-0",
+                "DROP TABLE IF EXISTS calls; CREATE TABLE IF NOT EXISTS callers (id int PRIMARY KEY);"
+                        + "CREATE TABLE calls (id int, note text) PARTITION BY LIST (id); CREATE TABLE all_calls PARTITION OF calls DEFAULT");
+        try (Connection connection = cluster.openConnection("ingest-0")) {
+            TestCluster.executeSql(connection, "BEGIN; TRUNCATE all_calls");
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY all_calls (id) FROM STDIN", new StringReader("1\n1\n"));
+            cluster.executeSql("ingest-0", "ALTER TABLE calls " + action);
+            assertThatThrownBy(() -> TestCluster.executeSql(connection, "COMMIT"))
+                    .hasMessageContaining("violates");
+        }
     }
 
     @Test

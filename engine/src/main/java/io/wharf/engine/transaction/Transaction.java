@@ -503,7 +503,8 @@ public final class Transaction {
     }
 
     private Workspace rebaseCommit(Workspace changes, DatabaseState newer) {
-        Workspace rebased = rebaseChanges(changes, newer, isImplicitWriteBatch());
+        Workspace rebased = rebaseChanges(
+                changes, newer, isImplicitWriteBatch() || (log.isPartitionReload() && guardedRelations.isEmpty()));
         deferredChecks.checkAllKeys(changes.getSnapshot(), rebased.getSnapshot());
         return rebased;
     }

@@ -99,6 +99,17 @@ final class TransactionLog {
                 && statements.stream().allMatch(statement -> ((LoggedWrite) statement).canAlwaysCatchUp());
     }
 
+    /**
+     * Returns whether the statements are the TRUNCATE of a partition and a COPY, whose results do not depend on the snapshot. A parallel
+     * pg_restore sends them while it adds the keys of the partitioned table.
+     */
+    boolean isPartitionReload() {
+        return hasOnlyWrites()
+                && writes.size() == 2
+                && ((LoggedWrite) statements.getFirst()).truncatesPartition()
+                && writes.getLast().getPlan().getCommand() instanceof Command.CopyFrom;
+    }
+
     List<WriteStatement> getWrites() {
         return writes;
     }

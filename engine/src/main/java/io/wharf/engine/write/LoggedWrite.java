@@ -2,6 +2,9 @@ package io.wharf.engine.write;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.incremental.SnapshotChange;
@@ -15,6 +18,7 @@ import io.wharf.table.write.InsertedRows;
 import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -81,6 +85,15 @@ public final class LoggedWrite implements LoggedStatement {
         return statement.findLastSchemaChange();
     }
 
+    /** Returns whether the statement is a TRUNCATE of one partition, which deletes its rows from the partitioned table. */
+    public boolean truncatesPartition() {
+        return statement.getPlan().getCommand()
+                        instanceof Command.RewriteTable(Command.ChangeSchema change, Write write)
+                && write.kind() == Write.Kind.DELETE
+                && change.changes().size() == 1
+                && change.changes().getFirst() instanceof SchemaChange.TruncateTable;
+    }
+
     /** Returns whether the statement is a bulk write that keeps its last run. */
     public boolean hasBulkRun() {
         return run != null
@@ -105,10 +118,15 @@ public final class LoggedWrite implements LoggedStatement {
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
         statement.resumeStatement();
         statement.getScope().checkCurrentRoles();
+        Command oldCommand = statement.getPlan().getCommand();
         boolean rebound =
                 catalogChanged && statement.rebindPlan(before.getSnapshot().getCatalog());
         Command command = statement.getPlan().getCommand();
-        if (rebound && inBlock && CommandQueries.findSchemaChange(command) != null) {
+        Command.ChangeSchema change = CommandQueries.findSchemaChange(command);
+        if (rebound
+                && inBlock
+                && change != null
+                && !(truncatesPartition() && change.equals(CommandQueries.findSchemaChange(oldCommand)))) {
             throw new WharfException(
                     SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
         }
@@ -116,11 +134,14 @@ public final class LoggedWrite implements LoggedStatement {
         if (run != null && run.after.inheritsErasedFiles(before.getBase())) {
             releaseSnapshot();
         }
-        if (copiedRows != null && (rebound || UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged))) {
+        if (copiedRows != null
+                && ((rebound && !yieldsSameRows(oldCommand, command))
+                        || UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged))) {
             copiedRows = null;
         } else if (write != null
                 && copiedRows != null
-                && (run == null
+                && (rebound
+                        || run == null
                         || new StatementChanges(
                                         run.before, run.after, write.table().id())
                                 .hasReplacedEarlierFiles(before))) {
@@ -169,6 +190,23 @@ public final class LoggedWrite implements LoggedStatement {
         }
         statement.adjustOutcome(write, result);
         return result.workspace();
+    }
+
+    /** Returns whether two bindings of a COPY differ only in what is enforced when its rows are written, such as keys. */
+    private static boolean yieldsSameRows(Command oldCommand, Command newCommand) {
+        Write oldWrite = Objects.requireNonNull(CommandQueries.findWrite(oldCommand));
+        Write newWrite = Objects.requireNonNull(CommandQueries.findWrite(newCommand));
+        return oldWrite.changes().equals(newWrite.changes())
+                && describeRows(oldWrite.table()).equals(describeRows(newWrite.table()));
+    }
+
+    private static List<?> describeRows(TableDefinition table) {
+        return List.of(
+                table.id(),
+                table.columns().stream().map(ColumnDefinition::id).toList(),
+                table.getColumnTypes(),
+                table.checks(),
+                table.identities());
     }
 
     /** Returns {@code before} with {@code rows}, which the last run of {@code write} inserted. The outcome stays the same. */

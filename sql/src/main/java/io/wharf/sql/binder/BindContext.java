@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.Objects;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -28,6 +27,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class BindContext {
     private final IdentityHashMap<TableSyntax, Plan.TableScan> lockedScans = new IdentityHashMap<>(0);
     private final RepeatedSubqueries repeatedSubqueries = new RepeatedSubqueries();
     private final ZonedLiterals zonedLiterals;
-private @Nullable ZonedLiterals bodyLiterals;
+    private @Nullable ZonedLiterals bodyLiterals;
     private @Nullable String source;
     private @Nullable Map<Integer, SqlType> literalTypes;
     private long remainingNodeCount;
@@ -524,15 +524,18 @@ private @Nullable ZonedLiterals bodyLiterals;
                 : error.withPosition(SourcePositions.toPosition(source, offset));
     }
 
-/** Starts a recording of the literals in the body of the outermost function. */
-ZonedLiterals recordBodyLiterals() {
-bodyLiterals = new ZonedLiterals(environment.literalTimeZone());
-bodyLiterals.startRecording();
-return bodyLiterals;
-}
+    /** Starts a recording of the literals in the body of the outermost function. */
+    ZonedLiterals recordBodyLiterals() {
+        bodyLiterals = new ZonedLiterals(environment.literalTimeZone());
+        bodyLiterals.startRecording();
+        return bodyLiterals;
+    }
 
-void recordLiteral(int offset, Object value, SqlType type) {
-Objects.requireNonNullElse(findBodyLiterals(), zonedLiterals).recordLiteral(offset, value, type); }
+    void recordLiteral(int offset, Object value, SqlType type) {
+        Objects.requireNonNullElse(findBodyLiterals(), zonedLiterals).recordLiteral(offset, value, type);
+    }
 
-private @Nullable ZonedLiterals findBodyLiterals() { return expandedFunctions.size() == 1 && !isInStoredText() ? bodyLiterals : null; }
+    private @Nullable ZonedLiterals findBodyLiterals() {
+        return expandedFunctions.size() == 1 && !isInStoredText() ? bodyLiterals : null;
+    }
 }

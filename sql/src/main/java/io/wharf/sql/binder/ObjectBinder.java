@@ -351,7 +351,11 @@ final class ObjectBinder {
                 name,
                 parameters,
                 defineParameters(create.results()),
-                create.searchPath() == null ? create.attributes() : Set.copyOf(Sets.union(create.attributes(), Set.of(FunctionDefinition.Attribute.STANDARD_BODY))), create.bodySql(),
+                create.searchPath() == null
+                        ? create.attributes()
+                        : Set.copyOf(
+                                Sets.union(create.attributes(), Set.of(FunctionDefinition.Attribute.STANDARD_BODY))),
+                create.bodySql(),
                 create.searchPath() == null
                         ? listBodySchemas(schemaName)
                         : create.searchPath().stream()
@@ -361,8 +365,10 @@ final class ObjectBinder {
                                 .toList(),
                 replaced == null ? Map.of() : replaced.comments());
         String zonedSql = validateBody(function);
-if (create.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY)) { function = function.withBodySql(zonedSql); }
-if (replaced == null) {
+        if (create.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY)) {
+            function = function.withBodySql(zonedSql);
+        }
+        if (replaced == null) {
             return createObject(function);
         }
         if (!describeResult(replaced).equals(describeResult(function))) {
@@ -396,10 +402,10 @@ if (replaced == null) {
     }
 
     /** Returns the body with {@link ZonedLiterals}. Uses another context, because the creator needs no privilege on what the body reads. */
-private String validateBody(FunctionDefinition function) {
+    private String validateBody(FunctionDefinition function) {
         BindContext bodyContext = Binder.createContext(context.getEnvironment());
         bodyContext.markAsDefinitionOnly();
-ZonedLiterals literals = bodyContext.recordBodyLiterals();
+        ZonedLiterals literals = bodyContext.recordBodyLiterals();
         try {
             FunctionCalls.bindBody(
                     bodyContext,
@@ -412,7 +418,7 @@ ZonedLiterals literals = bodyContext.recordBodyLiterals();
                 throw error;
             }
         }
-return literals.finishRecording(function.bodySql(), 0);
+        return literals.finishRecording(function.bodySql(), 0);
     }
 
     private Command dropObjects(ObjectSyntax.Drop drop) {
