@@ -34,7 +34,10 @@ final class QueryHandler implements AutoCloseable {
     /** pgjdbc names these statements, and must be able to end a block while other sessions hold the heap for statements. */
     private static final Set<String> TRANSACTION_STATEMENTS = Set.of("BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK");
 
-    private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
+    /** The size of a parsed query, which counts once for all sessions, covers a text of this length with its comments. */
+private static final int MAX_SHARED_TEXT_LENGTH = 1024;
+
+private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
     private static final long MAX_UNACCOUNTED_PLAN_BYTES = 32 << 10;
 
     /** What it takes to prepare a large unnamed statement again, whose plan an idle connection does not keep. */
@@ -177,7 +180,8 @@ final class QueryHandler implements AutoCloseable {
             unaccountedStatementCount++;
             return () -> unaccountedStatementCount--;
         }
-        return session.retainStatement(statement, (long) name.length() + sql.length());
+        boolean isTextCounted = statement != null && statement.isQuery() && sql.length() <= MAX_SHARED_TEXT_LENGTH;
+return session.retainStatement(statement, (long) name.length() + (isTextCounted ? 0 : sql.length()));
     }
 
     private void retainText(StatementText text) {

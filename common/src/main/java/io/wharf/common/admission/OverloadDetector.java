@@ -83,7 +83,9 @@ public final class OverloadDetector {
                 || delayNanos <= current.targetNanos;
     }
 
-    boolean isOverloaded() {
+    boolean hasStartedWarmup() { return Objects.requireNonNull(state.get()).sampleCount == WARMUP_START_SAMPLE_COUNT; }
+
+boolean isOverloaded() {
         return Objects.requireNonNull(state.get()).overloaded;
     }
 

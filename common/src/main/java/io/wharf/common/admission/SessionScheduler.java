@@ -29,6 +29,18 @@ public final class SessionScheduler {
     /** A longer time between two runs of the monitor is a pause of the process. */
     private static final long MIN_PAUSE_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** During an overload, statements from this run time up to the slow ones have a queue of their own. */
+    private static final long MIN_MEDIUM_NANOS = Duration.ofMillis(1).toNanos();
+
+    /** That queue is used until this long after the last refusal. */
+    private static final long SEPARATION_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** The medium carriers may get only this fraction of the cores. */
+    private static final int MEDIUM_SHARE_DIVISOR = 2;
+
+    /** About ten times the cost of a refusal. */
+    private static final long RUN_NANOS_PER_REFUSAL_CREDIT = 300_000;
+
     private static final int REFUSAL_CREDITS_PER_REQUEST = 2;
     private static final int MAX_REFUSAL_CREDITS = 20_000;
 
@@ -38,7 +50,7 @@ public final class SessionScheduler {
     private final int coreCount;
     private final DelayLimits limits;
     private final CarrierPool fastPool;
-    private final CarrierPool slowPool;
+    private final CarrierPool slowPool; private final CarrierPool mediumPool; private final AtomicLong mediumRunNanos = new AtomicLong(); private volatile long separationEndNanos = System.nanoTime();
     private volatile OverloadDetector fastDetector;
     private volatile OverloadDetector slowDetector;
     private volatile RunTimeHistory history = new RunTimeHistory();
@@ -62,7 +74,7 @@ public final class SessionScheduler {
         this.limits = limits;
         this.fastPool = new CarrierPool("session-carrier", coreCount);
         this.slowPool = new CarrierPool("slow-session-carrier", coreCount);
-        this.fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
+        this.mediumPool = new CarrierPool("medium-session-carrier", coreCount); this.fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         this.slowDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         long periodNanos = CarrierPool.TIME_SLICE.toNanos();
         var _ = Executors.newSingleThreadScheduledExecutor(
@@ -71,7 +83,7 @@ public final class SessionScheduler {
                         FatalErrors.guardTask(() -> {
                             detectPause();
                             fastPool.monitorCarriers();
-                            slowPool.monitorCarriers();
+                            mediumPool.monitorCarriers(); slowPool.monitorCarriers();
                         }),
                         periodNanos,
                         periodNanos,
@@ -87,8 +99,7 @@ public final class SessionScheduler {
     public void resetAdmission() {
         fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         slowDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
-        history = new RunTimeHistory();
-    }
+        history = new RunTimeHistory(); separationEndNanos = System.nanoTime(); }
 
     SocketPoller getPoller() {
         return fastPool.getPoller();
@@ -133,9 +144,9 @@ public final class SessionScheduler {
         return history;
     }
 
-    void addRefusalCredit() {
+    void addRefusalCredit(long expectedNanos) {
         if (refusalCredits.get() < MAX_REFUSAL_CREDITS) {
-            refusalCredits.addAndGet(REFUSAL_CREDITS_PER_REQUEST);
+            refusalCredits.addAndGet(REFUSAL_CREDITS_PER_REQUEST + expectedNanos / RUN_NANOS_PER_REFUSAL_CREDIT);
         }
     }
 
@@ -143,9 +154,15 @@ public final class SessionScheduler {
         return refusalCredits.getAndUpdate(credits -> Math.max(0, credits - 1)) > 0;
     }
 
-    void submitStartedRequest(Runnable continuation, long arrivalNanos, long runNanos, long expectedNanos) {
+    /** {@code expectedNanos} is 0 for a request that was admitted as a fast one. */
+void submitStartedRequest(Runnable continuation, long arrivalNanos, long runNanos, long expectedNanos) {
         long countedNanos = Math.min(Math.max(runNanos, expectedNanos), LONG_RUN_NANOS);
-        if (!isSlow(countedNanos)) {
+        if (!isSlow(countedNanos) && expectedNanos > 0) {
+        mediumRunNanos.addAndGet(expectedNanos);
+        mediumPool.submitContinuation(() -> { mediumRunNanos.addAndGet(-expectedNanos); continuation.run(); }, arrivalNanos);
+        return;
+    }
+    if (!isSlow(countedNanos)) {
             fastPool.submitContinuation(continuation, System.nanoTime());
             return;
         }
@@ -168,7 +185,20 @@ public final class SessionScheduler {
     }
 
     boolean tryAdmitNewRequest(long arrivalNanos, long delayNanos) {
-        return fastDetector.tryAdmit(System.nanoTime(), arrivalNanos, fastPool.getWaitingCount(), delayNanos);
+        long nowNanos = System.nanoTime();
+        if (!slowDetector.hasStartedWarmup()) { // The first slow statements of a node that has long been under load need no warm-up.
+ slowDetector.addSample(nowNanos, 0, 0); } boolean admitted = fastDetector.tryAdmit(nowNanos, arrivalNanos, fastPool.getWaitingCount(), delayNanos);
+        if (!admitted) { separationEndNanos = nowNanos + SEPARATION_NANOS; }
+        return admitted;
+    }
+
+    /** Returns whether a statement that is not slow should leave the fast queue, so that it causes no refusal of cheaper ones. */
+    boolean isMedium(long expectedNanos) { return expectedNanos >= MIN_MEDIUM_NANOS && separationEndNanos - System.nanoTime() > 0; }
+
+    boolean tryAdmitMediumRequest() {
+        boolean admitted = mediumPool.getWaitingCount() <= limits.guaranteedWaitingCount() || MEDIUM_SHARE_DIVISOR * mediumRunNanos.get() / coreCount <= limits.targetDelay().toNanos();
+        if (!admitted) { separationEndNanos = System.nanoTime() + SEPARATION_NANOS; }
+        return admitted;
     }
 
     /** A request that is expected to end well before it takes turns passes those that do, so they cannot cause its refusal. */

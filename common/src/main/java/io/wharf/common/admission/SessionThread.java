@@ -80,7 +80,7 @@ public final class SessionThread {
 
     /**
      * Returns whether to admit a statement with the text {@code sql}. If it is the request's first and such statements are
-     * slow, this call waits for a slow carrier.
+     * not fast, this call waits for a carrier of their queue.
      *
      * @param isAdmitted whether the statement continues work that has started, and so is never refused
      */
@@ -90,13 +90,13 @@ public final class SessionThread {
             int slot = RunTimeHistory.computeSlot(sql);
             long averageNanos = scheduler.getHistory().getAverageNanos(slot);
             boolean slow = SessionScheduler.isSlow(averageNanos);
-            if (slow && !scheduler.tryAdmitSlowRequest(arrivalNanos, averageNanos) && !isAdmitted) {
+            boolean changesQueue = slow || scheduler.isMedium(averageNanos);
+    if (changesQueue && !(slow ? scheduler.tryAdmitSlowRequest(arrivalNanos, averageNanos) : scheduler.tryAdmitMediumRequest()) && !isAdmitted) {
                 return false;
             }
-            scheduler.addRefusalCredit();
+            scheduler.addRefusalCredit(averageNanos);
             historySlot = slot;
-            expectedNanos = averageNanos;
-            if (slow) {
+            if (changesQueue) { expectedNanos = averageNanos;
                 yieldCarrier();
             }
         }

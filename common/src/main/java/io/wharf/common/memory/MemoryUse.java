@@ -20,7 +20,7 @@ public enum MemoryUse {
     SESSION_STATE(Kind.SESSION, 15, "savepoints and settings"),
     TRANSACTION_LOGS(Kind.SESSION, 15, "the statements of open transactions"),
     SMALL_WRITES(Kind.SESSION, 8, "uncommitted writes and returned rows"),
-    PREPARED_STATEMENTS(Kind.SESSION, 8, "prepared statements, portals and cursors"),
+    PREPARED_STATEMENTS(Kind.SESSION, 20, "prepared statements, portals and cursors"),
     UNREAD_RESULTS(Kind.SESSION, 6, "unread results"),
     CONNECTION_BUFFERS(Kind.SESSION, 3, "buffers of idle connections"),
     OPEN_SNAPSHOTS(Kind.SESSION, 33, "the snapshots of open transactions"),

@@ -1,5 +1,7 @@
 package io.wharf.engine.admission;
 
+import io.wharf.engine.statement.BoundPlan;
+import java.util.function.BiConsumer;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.wharf.common.WharfException;
@@ -24,7 +26,7 @@ public final class SessionMemory {
         }
     }
 
-    private static final long BYTES_PER_HANDLE = 256;
+    private static final long BYTES_PER_HANDLE = 280;
 
     /** A cursor may hold a small result, which no other limit counts. */
     private static final long BYTES_PER_CURSOR = 32 << 10;
@@ -34,8 +36,11 @@ public final class SessionMemory {
     private final Limits limits;
     private final MemoryAccount statementAccount;
     private final MemoryAccount resultAccount;
-    /** The reference counts of the retained handles, and of their shared statements and plans. */
+    /** The reference counts of the shared statements and plans of the retained handles. */
     private final Multiset<Object> retainedObjects = ConcurrentHashMultiset.create();
+
+/** One instance for all handles, of which a node has millions. */
+private final BiConsumer<BoundPlan, BoundPlan> planListener = this::replacePlan;
 
     public SessionMemory(Limits limits) {
         this.limits = limits;
@@ -84,27 +89,22 @@ public final class SessionMemory {
 
     /** Returns whether that added bytes to the account. */
     private boolean retainHandle(StatementHandle handle) {
-        if (retainedObjects.add(handle, 1) > 0) {
-            return false;
-        }
-        handle.setPlanListener(plan -> {
-            boolean grows = retainObject(plan, plan.estimateSizeBytes())
-                    && plan.estimateSizeBytes() > handle.getLastPlan().estimateSizeBytes();
-            if (grows) {
-                requireFreeBytes(() -> releaseObject(plan, plan.estimateSizeBytes()));
-            }
-            releaseObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());
-        });
-        boolean addsSyntax = retainObject(
+        if (!handle.addReference(planListener)) { return false; }
+boolean addsSyntax = retainObject(
                 handle.getSharedStatement(), handle.getSharedStatement().estimateSyntaxBytes());
         boolean addsPlan =
                 retainObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());
         return addsSyntax || addsPlan;
     }
 
-    private void releaseHandle(StatementHandle handle) {
-        if (retainedObjects.remove(handle, 1) == 1) {
-            handle.setPlanListener(null);
+    private void replacePlan(BoundPlan oldPlan, BoundPlan newPlan) {
+        if (retainObject(newPlan, newPlan.estimateSizeBytes()) && newPlan.estimateSizeBytes() > oldPlan.estimateSizeBytes()) {
+            requireFreeBytes(() -> releaseObject(newPlan, newPlan.estimateSizeBytes()));
+        }
+        releaseObject(oldPlan, oldPlan.estimateSizeBytes());
+    }
+
+    private void releaseHandle(StatementHandle handle) { if (handle.removeReference()) {
             releaseObject(
                     handle.getSharedStatement(), handle.getSharedStatement().estimateSyntaxBytes());
             releaseObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());

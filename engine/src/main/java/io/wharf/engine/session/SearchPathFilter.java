@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import java.util.ArrayList;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.access.SessionAccess;
@@ -46,13 +47,13 @@ final class SearchPathFilter {
     }
 
     private List<String> filterPath(List<String> fullPath, SchemaCatalog catalog, boolean confirmDenials) {
-        List<String> undecidedNames = fullPath.stream()
-                .filter(name -> catalog.getSchemaNames().contains(name) && !usageBySchema.containsKey(name))
-                .toList();
-        List<String> deniedNames = undecidedNames.isEmpty()
+        List<String> undecidedNames = new ArrayList<>(fullPath.size());
+    for (String name : fullPath) { if (catalog.getSchemaNames().contains(name) && !usageBySchema.containsKey(name)) { undecidedNames.add(name); } }
+List<String> deniedNames = undecidedNames.isEmpty()
                 ? List.of()
                 : access.listUnusableSchemas(undecidedNames, catalog, confirmDenials);
-        return fullPath.stream()
+        if (deniedNames.isEmpty() && !usageBySchema.containsValue(false)) { return fullPath; }
+return fullPath.stream()
                 .filter(name -> usageBySchema.getOrDefault(name, !deniedNames.contains(name)))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.wharf.engine.statement;
 
+import java.util.function.BiConsumer;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -54,7 +55,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
-    private @Nullable Consumer<BoundPlan> planListener;
+    private @Nullable BiConsumer<BoundPlan, BoundPlan> planListener; private int referenceCount;
 
     private StatementHandle(
             SharedStatement statement,
@@ -265,10 +266,11 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
         return plan;
     }
 
-    /** {@code listener} gets each new plan before it replaces {@link #getLastPlan}, and rejects it by throwing. */
-    public void setPlanListener(@Nullable Consumer<BoundPlan> listener) {
-        planListener = listener;
-    }
+    /** Returns whether this is the first reference. Until the last is removed, {@code listener} gets the old and the new plan before each change, and rejects it by throwing. */
+    public boolean addReference(BiConsumer<BoundPlan, BoundPlan> listener) { planListener = listener; return referenceCount++ == 0; }
+
+    /** Returns whether this was the last reference. */
+    public boolean removeReference() { if (--referenceCount > 0) { return false; } planListener = null; return true; }
 
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
@@ -277,7 +279,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
             BoundPlan newPlan = rebindPlan(environment, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());
             if (planListener != null) {
-                planListener.accept(newPlan);
+                planListener.accept(plan, newPlan);
             }
             plan = newPlan;
         }

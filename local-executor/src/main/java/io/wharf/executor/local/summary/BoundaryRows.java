@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The encoded rows around the moving bounds of a table's windows. They are read ahead in blocks, once for all rollups. Thread-safe. */
 final class BoundaryRows {
-    private static final double TARGET_ROW_COUNT = 16_384;
+    private static final double TARGET_ROW_COUNT = 16_384; private static final long MAX_READ_AHEAD_ROW_COUNT = 65_536; private static final int MAX_MARGIN_ATTEMPT_COUNT = 3;
 
     /** A block with few rows says little about the density further on. */
     private static final double MAX_GROWTH_FACTOR = 8;
@@ -103,7 +103,7 @@ final class BoundaryRows {
                 () -> RollupCache.runInBackground(() -> {
                     var _ = loadBlock(
                             new ValueRange(end, end + 1),
-                            (long) (MAX_GROWTH_FACTOR * TARGET_ROW_COUNT),
+                            MAX_READ_AHEAD_ROW_COUNT,
                             detachExecution.apply(log.getHead().snapshot()));
                 }),
                 source.cache().getQueueThreads());
@@ -162,16 +162,16 @@ final class BoundaryRows {
                 ? (long) (neighbor.range.getLength()
                         * Math.min(MAX_GROWTH_FACTOR, TARGET_ROW_COUNT / neighbor.rows.getRowCount()))
                 : source.hasTimeWindow() ? INITIAL_MARGIN_MICROS : 0;
-        // Delayed queries need the rows before the range.
-        ValueRange loaded = new ValueRange(
-                Math.max(minStart, LongMath.saturatedSubtract(range.start(), margin)),
-                Math.clamp(LongMath.saturatedAdd(range.start(), margin), required.end(), maxEnd));
         ChangeLog.Version head = log.getHead();
-        RowEncoder.RangeScan scan = encoder.openScan(loaded, head.snapshot(), execution);
-        if (scan.getCost() > maxCost && !loaded.equals(required)) {
-            loaded = required;
+        ValueRange loaded;
+        RowEncoder.RangeScan scan;
+        int attemptCount = 0;
+        do {
+            // Delayed queries need the rows before the range.
+            loaded = new ValueRange(Math.max(minStart, LongMath.saturatedSubtract(range.start(), margin)), Math.clamp(LongMath.saturatedAdd(range.start(), margin), required.end(), maxEnd));
             scan = encoder.openScan(loaded, head.snapshot(), execution);
-        }
+            margin = ++attemptCount < MAX_MARGIN_ATTEMPT_COUNT ? (long) (margin / MAX_GROWTH_FACTOR) : 0;
+        } while (scan.getCost() > Math.min(maxCost, MAX_READ_AHEAD_ROW_COUNT) && !loaded.equals(required));
         if (scan.getCost() > maxCost) {
             return null;
         }

@@ -76,7 +76,7 @@ record RollupPlan(
             }
             boundMeasures.add(measure);
         }
-        return new RollupQuery(this, tests, inputKeys, boundMeasures);
+        return RollupQuery.createQuery(this, tests, inputKeys, boundMeasures);
     }
 
     /** Prefers the operand as the key, which serves every condition on it. If that has too many values, the key is the condition itself. */

@@ -32,13 +32,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputKeys the key of each of the plan's inputs
  * @param keys the distinct keys of {@code tests} and {@code inputKeys}
+ * @param signature the {@link RollupColumn#computeSignature signature} of {@code keys} and {@code measures}
  */
 record RollupQuery(
         RollupPlan plan,
         List<KeyTest> tests,
         List<RollupKey> inputKeys,
         List<RollupMeasure> measures,
-        List<RollupKey> keys) {
+        List<RollupKey> keys, long signature) {
     /** Numbers the groups on their way through the deferred steps. No plan has a negative symbol id. */
     private static final Symbol ORDINAL = new Symbol(-1, SqlType.BIGINT);
 
@@ -71,14 +72,10 @@ record RollupQuery(
         }
     }
 
-    RollupQuery(RollupPlan plan, List<KeyTest> tests, List<RollupKey> inputKeys, List<RollupMeasure> measures) {
-        this(plan, tests, inputKeys, measures, new ArrayList<>());
-        for (RollupKey key : Iterables.concat(Lists.transform(tests, test -> test.key), inputKeys)) {
-            if (!keys.contains(key)) {
-                keys.add(key);
-            }
-        }
-    }
+    static RollupQuery createQuery(RollupPlan plan, List<KeyTest> tests, List<RollupKey> inputKeys, List<RollupMeasure> measures) {
+    List<RollupKey> keys = new ArrayList<>();
+    for (RollupKey key : Iterables.concat(Lists.transform(tests, test -> test.key), inputKeys)) { if (!keys.contains(key)) { keys.add(key); } }
+    return new RollupQuery(plan, tests, inputKeys, measures, keys, RollupColumn.computeSignature(keys, measures)); }
 
     static Symbol createValueSymbol(SqlType type) {
         return new Symbol(0, type);
@@ -86,7 +83,7 @@ record RollupQuery(
 
     /** Returns whether {@code rollup} has the query's columns, and not many more groups than it needs. */
     boolean canUse(Rollup rollup) {
-        return rollup.getKeys().containsAll(keys)
+        return rollup.mayContainColumns(signature) && rollup.getKeys().containsAll(keys)
                 && (rollup.getKeys().size() == keys.size()
                         || (RollupDesigner.servesSubsets(rollup)
                                 && (!rollup.hasPartialKey() || Iterables.any(keys, RollupKey::isPartial))))

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.base.Stopwatch;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class RollupTotals {
     static final int MAX_WINDOWS_PER_ROLLUP = 16;
 
+private static final Logger LOGGER = LoggerFactory.getLogger(RollupTotals.class);
+
     /** A total that a query has used within this time is not replaced by that of another window. */
     private static final long MIN_IDLE_SECONDS = 30;
 
@@ -41,7 +46,10 @@ final class RollupTotals {
     /** The buffer must hold the encoded rows of the moves of several windows. */
     private static final int BUFFER_BYTES_PER_MOVED_ROW = 160;
 
-    private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos();
+    /** Bounds the {@link RangeSums} for the totals that have not followed their windows. */
+private static final int MAX_FORKED_RANGE_COUNT = 32;
+
+private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos();
 
     /** The groups of a window on a snapshot: the sum of {@code sums} and {@code slices}. */
     record WindowRows(Rollup rollup, GroupSums sums, List<EncodedRows.Slice> slices) {}
@@ -283,7 +291,7 @@ final class RollupTotals {
                 removeTotal(total);
             } else if (slide != null) {
                 // One total reads the rows of the slide for all.
-                boolean loads = state.window().equals(slide.from()) && loadedWindows.add(total.getWindow());
+                boolean loads = (state.window().equals(slide.from()) || (source.hasTimeWindow() && !state.window().equals(slide.to()) && !source.exceedsDelayMargin(state.window().measureDistance(slide.to())))) && loadedWindows.add(total.getWindow());
                 WindowTotal.State moved = tryMoveTotal(total, slide.to(), head, loads ? execution : null);
                 if (moved != null && total.getState().equals(state)) {
                     total.setState(moved);
@@ -366,17 +374,20 @@ final class RollupTotals {
     }
 
     /** Returns the totals for the distant snapshot of {@code execution}. There are none if scans would cost less than the difference. */
-    RollupTotals forkTotals(Execution execution) {
+    RollupTotals forkTotals(Execution execution) { Stopwatch stopwatch = Stopwatch.createStarted();
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
         RollupTotals fork = new RollupTotals(source, encoders, maxBufferBytes, snapshot, detachExecution);
         ChangeLog.Version head = log.getHead();
         RowEncoder encoder = encoders.get();
         Map<WindowTotal, WindowTotal.State> states = new HashMap<>();
         Map<SlidingWindow, ValueRange> ranges = new HashMap<>();
+        Set<ValueRange> distinctRanges = new HashSet<>();
         for (WindowTotal total : listTotals()) {
-            WindowTotal.State state = tryMoveTotal(
-                    total, ranges.computeIfAbsent(total.getWindow(), SlidingWindow::getRange), head, execution);
-            if (state != null && state.window().start() >= encoder.getMinValue()) {
+            ValueRange range = ranges.computeIfAbsent(total.getWindow(), SlidingWindow::getRange);
+            WindowTotal.State state = tryMoveTotal(total, range, head, null);
+            if (state != null && state.window().start() >= encoder.getMinValue()
+                && (state.window().equals(range) || distinctRanges.contains(state.window()) || distinctRanges.size() < MAX_FORKED_RANGE_COUNT)) {
+                distinctRanges.add(state.window());
                 states.put(total, state);
             }
         }
@@ -399,7 +410,5 @@ final class RollupTotals {
                 fork.addTotal(total.forkTotal(
                         new WindowTotal.State(state.window(), fork.log.getHead().node(), sums, sums.countRows())));
             }
-        });
-        return fork;
-    }
+        }); LOGGER.debug("Applied a difference of {} rows to {} totals in {}", RowSummarizer.countRows(difference.added()) + RowSummarizer.countRows(difference.removed()), states.size(), stopwatch); return fork; }
 }

@@ -59,7 +59,7 @@ final class TableRollups {
     private final AtomicReference<RowEncoder> encoder;
     private final ReadAdmission buildAdmission = new ReadAdmission("the scans that build rollups");
     private final WorkLock buildLock = new WorkLock();
-    private final WorkLock forkLock = new WorkLock();
+    private final WorkLock forkLock = new WorkLock(); private final Object previewLock = new Object();
 
     /** The latest query of each demand that no rollup has had the columns for. The next scan for a new rollup serves all of them. */
     private final Map<RollupAdvisor.Demand, RollupQuery> missedQueries = new ConcurrentHashMap<>();
@@ -135,7 +135,7 @@ final class TableRollups {
 
     private boolean hasRollup(RollupQuery query) {
         for (RollupTotals branch : branches) {
-            if (!listRollups(query, branch).isEmpty()) {
+            if (Iterables.any(branch.getRollups(), query::canUse)) {
                 return true;
             }
         }
@@ -145,9 +145,9 @@ final class TableRollups {
     /** Returns the rollups that can answer {@code query}, the smallest first. */
     private static List<Rollup> listRollups(RollupQuery query, RollupTotals totals) {
         List<Rollup> rollups = new ArrayList<>();
-        long signature = RollupColumn.computeSignature(query.keys(), query.measures());
+        
         for (Rollup rollup : totals.getRollups()) {
-            if (rollup.mayContainColumns(signature) && query.canUse(rollup)) {
+            if ( query.canUse(rollup)) {
                 rollups.add(
                         !rollups.isEmpty()
                                         && rollup.getGroupCount()
@@ -413,10 +413,11 @@ final class TableRollups {
     }
 
     /** See {@link SummaryCache#prepareCommit}. */
-    void prepareCommit(DatabaseSnapshot preview) {
+    void prepareCommit(DatabaseSnapshot preview) { // A later preview of the same write starts from the branch of the earlier one.
+ synchronized (previewLock) {
         RollupTotals closest = containsTable(preview) ? findClosestBranch(preview) : null;
         if (closest != null && estimateDistance(closest, preview) > SummaryVersions.MAX_NEAR_ROW_COUNT) {
-            addBranch(closest.forkTotals(createExecution(preview)));
+            addBranch(closest.forkTotals(createExecution(preview))); }
         }
     }
 
