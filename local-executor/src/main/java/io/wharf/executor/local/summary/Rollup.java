@@ -33,7 +33,7 @@ final class Rollup {
     private final List<RollupKey> keys;
     private final List<RollupMeasure> measures;
     private final Set<RollupColumn> columnsWithJoins;
-    private final boolean hasPartialKey;
+    private final boolean hasPartialKey; private final List<RollupKey> requiredKeys;
     private final long signature;
 
     /** The first bit of each key in the packed codes, and the end of the last key. */
@@ -51,7 +51,7 @@ final class Rollup {
         this.hasPartialKey = Iterables.any(keys, RollupKey::isPartial);
         this.columnsWithJoins = RollupColumn.selectJoined(Iterables.concat(keys, measures));
         this.signature = RollupColumn.computeSignature(keys, measures);
-        this.bitOffsets = assignBits(keys);
+        this.requiredKeys = keys.stream().filter(key -> key.isPartial() || key.isSliding()).toList(); this.bitOffsets = assignBits(keys);
         this.groups = new Groups(dictionary.getKeys(), bitOffsets);
     }
 
@@ -76,7 +76,10 @@ final class Rollup {
         return hasPartialKey;
     }
 
-    void recordFailure() {
+    /** Returns the keys that multiply the groups too much for the queries without them. */
+List<RollupKey> getRequiredKeys() { return requiredKeys; }
+
+void recordFailure() {
         failed = true;
     }
 

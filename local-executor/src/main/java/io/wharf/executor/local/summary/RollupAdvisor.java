@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.sql.plan.Expressions;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -117,13 +118,13 @@ final class RollupAdvisor {
 
     private RollupKey createKey(RollupColumn.Definition definition, ValueRange window, Execution execution) {
         try {
-            return new RollupKey(definition, source.sampleValues(definition, window, execution));
+            return new RollupKey(definition, source.sampleValues(definition, window, execution), source.windowSymbol() != null && Expressions.getReferencedSymbols(definition.expression()).contains(source.windowSymbol()));
         } catch (WharfException e) {
             if (!e.getSqlState().isDataException()) {
                 throw e;
             }
             RollupKey failed = new RollupKey(
-                    definition, ColumnVector.of(definition.expression().type(), List.of()));
+                    definition, ColumnVector.of(definition.expression().type(), List.of()), false);
             failed.recordFailure();
             return failed;
         }

@@ -39,11 +39,11 @@ final class RollupDesigner {
     /** {@code recurringKeys} and {@code recurringMeasures} have the most frequent first. */
     RollupDesigner(List<RollupKey> recurringKeys, List<RollupMeasure> recurringMeasures, Collection<Rollup> existing) {
         this.candidates = recurringKeys.stream()
-                .filter(key -> !key.isPartial() && key.getCodeCount() > 1)
+                .filter(key -> !key.isPartial() && !key.isSliding() && key.getCodeCount() > 1)
                 .limit(MAX_CANDIDATE_COUNT)
                 .toList();
         this.constantKeys = recurringKeys.stream()
-                .filter(key -> !key.isPartial() && key.getCodeCount() == 1)
+                .filter(key -> !key.isPartial() && !key.isSliding() && key.getCodeCount() == 1)
                 .toList();
         this.commonMeasures = recurringMeasures.stream()
                 .limit(RollupAdvisor.MAX_MEASURE_COUNT)
@@ -56,14 +56,14 @@ final class RollupDesigner {
         }
         existing.stream()
                 .filter(rollup -> rollup.getMeasures().containsAll(commonMeasures)
-                        && !rollup.hasPartialKey()
+                        && rollup.getRequiredKeys().isEmpty()
                         && servesSubsets(rollup))
                 .forEach(this::recordCoverage);
     }
 
-    /** Returns whether {@code rollup} is small enough for the queries that need only some of its keys, including any partial one. */
+    /** Returns whether {@code rollup} is small enough for the queries that need only some of its keys, including the required ones. Any replacement of one with a sliding key would grow too. */
     static boolean servesSubsets(Rollup rollup) {
-        return rollup.getGroupCount()
+        return Iterables.any(rollup.getRequiredKeys(), RollupKey::isSliding) || rollup.getGroupCount()
                 <= MAX_GROWTH_FACTOR * (rollup.hasPartialKey() ? MAX_PARTIAL_GROUP_COUNT : MAX_COMBINED_GROUP_COUNT);
     }
 
@@ -103,8 +103,8 @@ final class RollupDesigner {
             for (RollupKey candidate : candidates) {
                 Set<RollupKey> extended = Set.copyOf(Sets.union(keys, Set.of(candidate)));
                 if (extended.size() > keys.size() && canCombine(extended)) {
-                    // A partial rollup covers no combination of its own, so it takes the smallest keys.
-                    long gain = Iterables.any(keys, RollupKey::isPartial)
+                    // A rollup with a required key covers no combination of its own, so it takes the smallest keys.
+                    long gain = Iterables.any(keys, key -> key.isPartial() || key.isSliding())
                             ? 1
                             : uncovered.stream()
                                     .filter(combination ->
@@ -124,7 +124,7 @@ final class RollupDesigner {
                         .limit(Rollup.MAX_KEY_COUNT - keys.size())
                         .forEach(keys::add);
                 Rollup rollup = new Rollup(List.copyOf(keys), measures);
-                if (!rollup.hasPartialKey()) {
+                if (rollup.getRequiredKeys().isEmpty()) {
                     recordCoverage(rollup);
                 }
                 return rollup;

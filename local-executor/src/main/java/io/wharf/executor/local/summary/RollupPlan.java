@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import java.util.Map;
 import io.wharf.data.SqlType;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Execution;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the values of table rows that {@code deferredSteps} and the grouping read, under their {@code inputSymbols}
  * @param deferredSteps the joins, and the steps that depend on them. They run on groups instead of rows
  * @param measureIndexes for each call of {@code layout}, the index of its argument in {@code measures}, or -1 for {@code count(*)} and for a call whose argument is {@linkplain #createArgumentSymbol an input}
+ * @param callFilters by the index of a call, its FILTER as a condition on an input. The measure of such a call has no filter
  */
 record RollupPlan(
         RollupSource source,
@@ -29,7 +31,7 @@ record RollupPlan(
         List<RowExpression> inputs,
         List<Step> deferredSteps,
         List<RowExpression> measures,
-        List<Integer> measureIndexes,
+        List<Integer> measureIndexes, Map<Integer, Expression> callFilters,
         AggregateSummary.Layout layout) {
     /**
      * A condition on table rows.
@@ -39,12 +41,11 @@ record RollupPlan(
      */
     record Filter(RowExpression condition, @Nullable RowExpression operand, Expression test) {}
 
-    /** Returns the input symbol of a call that depends only on the distinct values of its argument. No plan has a negative symbol id. */
-    static Symbol createArgumentSymbol(Plan.AggregateCall call) {
-        return new Symbol(
-                Integer.MIN_VALUE / 2 - call.symbol().id(),
-                call.arguments().getFirst().type());
-    }
+    /** Returns the input symbol of a call that depends only on the distinct values of its argument. */
+    static Symbol createArgumentSymbol(Plan.AggregateCall call) { return createInputSymbol(call, call.arguments().getFirst().type()); }
+
+    /** A call has at most one input. No plan has a negative symbol id. */
+    static Symbol createInputSymbol(Plan.AggregateCall call, SqlType type) { return new Symbol(Integer.MIN_VALUE / 2 - call.symbol().id(), type); }
 
     /** Returns the query for {@code execution}, or null if a column is unknown or has failed, or a dictionary lacks values that the query needs. */
     @Nullable

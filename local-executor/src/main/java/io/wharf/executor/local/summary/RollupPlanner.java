@@ -1,5 +1,7 @@
 package io.wharf.executor.local.summary;
 
+import java.util.stream.Collectors;
+import com.google.common.collect.Streams;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -53,22 +55,24 @@ final class RollupPlanner {
 
     /**
      * Returns the plans that compute {@code layout} over the pipeline of {@code shape}, the preferred one first. That one groups by
-     * the joined columns. The other groups by the join keys, so it has more groups, but no change of a joined table affects it.
+     * the joined columns and by the values that FILTER clauses test. The next has a measure for each such clause.
+     * The last groups by the join keys, so it has more groups, but no change of a joined table affects it.
      */
     static List<RollupPlan> compilePlans(SummaryShape shape, AggregateSummary.Layout layout, SummaryPlanner planner) {
 
         RollupSource source =
                 RollupSource.createSource(shape.pipeline().access().getScan(), shape.window(), planner);
         RollupPlanner inlining = new RollupPlanner(shape.pipeline(), source, planner.liveSymbols());
-        RollupPlan preferred = inlining.compilePlan(layout, true);
+        RollupPlan preferred = inlining.compilePlan(layout, true, true);
+    RollupPlan filtered = preferred == null || preferred.callFilters().isEmpty() ? null : new RollupPlanner(shape.pipeline(), source, planner.liveSymbols()).compilePlan(layout, true, false);
         RollupPlan other = inlining.joinedTables.isEmpty()
                 ? null
-                : new RollupPlanner(shape.pipeline(), source, planner.liveSymbols()).compilePlan(layout, false);
-        return Stream.concat(Stream.ofNullable(preferred), Stream.ofNullable(other))
+                : new RollupPlanner(shape.pipeline(), source, planner.liveSymbols()).compilePlan(layout, false, false);
+        return Streams.concat(Stream.ofNullable(preferred), Stream.ofNullable(filtered), Stream.ofNullable(other))
                 .toList();
     }
 
-    private @Nullable RollupPlan compilePlan(AggregateSummary.Layout layout, boolean inlinesJoins) {
+    private @Nullable RollupPlan compilePlan(AggregateSummary.Layout layout, boolean inlinesJoins, boolean defersCallFilters) {
         listExactConditions(pipeline.access()).forEach(splitter::addFilter);
         for (Step step : pipeline.steps()) {
             if (!(inlinesJoins && step instanceof JoinStep join && tryInlineJoin(join))) {
@@ -85,8 +89,7 @@ final class RollupPlanner {
         }
         List<Symbol> inputSymbols = Stream.concat(
                         splitter.listInputs(layout.keys()).stream(),
-                        valueCalls.stream().map(RollupPlan::createArgumentSymbol))
-                .toList();
+                        valueCalls.stream().map(RollupPlan::createArgumentSymbol)).collect(Collectors.toCollection(ArrayList::new));
         if (!layout.listCallInputs().stream().allMatch(splitter::isLocalSymbol)
                 || !inputSymbols.stream().allMatch(symbol -> Vectors.hasExactEquality(symbol.type()))) {
             return null;
@@ -106,10 +109,15 @@ final class RollupPlanner {
             }
         }
         valueCalls.forEach(call -> definitions.put(RollupPlan.createArgumentSymbol(call), getArgument(call)));
-        List<Expression> arguments = layout.calls().stream()
-                .map(call -> RollupMeasure.supportsCall(call) ? getArgument(call) : Expressions.TRUE)
-                .toList();
-        List<Expression> measures = arguments.stream()
+        List<Expression> arguments = new ArrayList<>();
+    Map<Integer, Expression> callFilters = new HashMap<>();
+    for (Plan.AggregateCall call : layout.calls()) {
+        boolean hasMeasure = RollupMeasure.supportsCall(call);
+        Expression callFilter = defersCallFilters && hasMeasure ? tryDeferFilter(call, inputSymbols) : null;
+        if (callFilter != null) { callFilters.put(arguments.size(), callFilter); }
+        arguments.add(callFilter != null ? getUnfilteredArgument(call) : hasMeasure ? getArgument(call) : Expressions.TRUE);
+    }
+    List<Expression> measures = arguments.stream()
                 .filter(argument -> !argument.equals(Expressions.TRUE))
                 .distinct()
                 .toList();
@@ -125,7 +133,7 @@ final class RollupPlanner {
                                 .toList(),
                         splitter.getDeferredSteps(),
                         measures.stream().map(this::createRowExpression).toList(),
-                        arguments.stream().map(measures::indexOf).toList(),
+                        arguments.stream().map(measures::indexOf).toList(), Map.copyOf(callFilters),
                         layout);
     }
 
@@ -193,11 +201,23 @@ final class RollupPlanner {
         return Objects.requireNonNull(definitions.get(symbol));
     }
 
-    /** Returns the argument of {@code call}, which is NULL where its FILTER rejects the row. That of {@code count(*)} is TRUE. */
+    /** If the FILTER of {@code call} tests one value of the row, adds that to {@code inputSymbols}, and returns the condition on it. */
+    private @Nullable Expression tryDeferFilter(Plan.AggregateCall call, List<Symbol> inputSymbols) {
+        RollupPlan.Filter filter = call.filter() == null ? null : compileFilter(getDefinition(call.filter()));
+        if (filter == null || filter.operand() == null) { return null; }
+        Expression operand = filter.operand().expression();
+        Symbol input = RollupPlan.createInputSymbol(call, operand.type());
+        definitions.put(input, operand);
+        inputSymbols.add(input);
+        return Expressions.replaceColumns(filter.test(), Map.of(RollupQuery.createValueSymbol(operand.type()), new Expression.Column(input)));
+    }
+
+    /** The argument of {@code count(*)} is TRUE. */
+    private Expression getUnfilteredArgument(Plan.AggregateCall call) { return call.arguments().isEmpty() ? Expressions.TRUE : getDefinition(call.arguments().getFirst()); }
+
+    /** Returns the argument of {@code call}, which is NULL where its FILTER rejects the row. */
     private Expression getArgument(Plan.AggregateCall call) {
-        Expression argument = call.arguments().isEmpty()
-                ? Expressions.TRUE
-                : getDefinition(call.arguments().getFirst());
+        Expression argument = getUnfilteredArgument(call);
         return call.filter() == null ? argument : Expressions.guardValue(argument, getDefinition(call.filter()));
     }
 

@@ -86,7 +86,7 @@ record RollupQuery(
         return rollup.mayContainColumns(signature) && rollup.getKeys().containsAll(keys)
                 && (rollup.getKeys().size() == keys.size()
                         || (RollupDesigner.servesSubsets(rollup)
-                                && (!rollup.hasPartialKey() || Iterables.any(keys, RollupKey::isPartial))))
+                                && keys.containsAll(rollup.getRequiredKeys())))
                 && rollup.getMeasures().containsAll(measures)
                 && !rollup.hasFailed();
     }
@@ -166,24 +166,29 @@ record RollupQuery(
         for (int index = 0; index < sourceIds.length; index++) {
             sourceIds[index] = liveIds[(int) ordinals[index]];
         }
-        GroupSums totals = new GroupSums(measures.size(), table.getGroupCount());
-        totals.addGroups(sums, Vectors.createIndexes(measures.size()), sourceIds, targetIds, sourceIds.length, 1);
-        Rows result = Rows.combineColumns(
-                Rows.of(groupingKeys, table.getKeys()),
-                new ResultRows(this, totals, Vectors.createIndexes(table.getGroupCount())));
-        for (int index = 0; index < plan.layout().calls().size(); index++) {
+        Rows result = Rows.combineColumns(Rows.of(groupingKeys, table.getKeys()), regroupSums(sums, sourceIds, targetIds, table.getGroupCount()));
+for (int index = 0; index < plan.layout().calls().size(); index++) {
             Plan.AggregateCall call = plan.layout().calls().get(index);
-            if (!RollupMeasure.supportsCall(call)) {
-                ColumnVector column = aggregateValues(
+            Expression filter = plan.callFilters().get(index);
+    ColumnVector column = null;
+    if (filter != null) {
+        IntArrayList matches = Evaluator.findMatches(filter, joined, execution);
+        column = regroupSums(sums, gatherIds(sourceIds, matches.elements(), matches.size()), gatherIds(targetIds, matches.elements(), matches.size()), table.getGroupCount()).getColumn(call.symbol());
+    } else if (!RollupMeasure.supportsCall(call)) { column = aggregateValues(
                         index,
                         joined.getColumn(RollupPlan.createArgumentSymbol(call)),
                         targetIds,
                         table.getGroupCount());
-                result = Rows.combineColumns(
-                        Rows.of(List.of(call.symbol()), new RowBatch(List.of(column), column.size())), result);
+                } if (column != null) { result = Rows.combineColumns(Rows.of(List.of(call.symbol()), new RowBatch(List.of(column), column.size())), result);
             }
         }
         return result;
+    }
+
+    private Rows regroupSums(GroupSums sums, int[] sourceIds, int[] targetIds, int groupCount) {
+        GroupSums totals = new GroupSums(measures.size(), groupCount);
+        totals.addGroups(sums, Vectors.createIndexes(measures.size()), sourceIds, targetIds, sourceIds.length, 1);
+        return new ResultRows(this, totals, Vectors.createIndexes(groupCount));
     }
 
     /** Computes the call at {@code callIndex} from the {@code values} that occur in each group. */

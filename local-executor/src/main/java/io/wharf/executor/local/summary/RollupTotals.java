@@ -44,7 +44,7 @@ private static final Logger LOGGER = LoggerFactory.getLogger(RollupTotals.class)
     private static final int BOUNDARY_COST_DIVISOR = 4;
 
     /** The buffer must hold the encoded rows of the moves of several windows. */
-    private static final int BUFFER_BYTES_PER_MOVED_ROW = 160;
+    private static final int MOVES_PER_BUFFER = 2;
 
     /** Bounds the {@link RangeSums} for the totals that have not followed their windows. */
 private static final int MAX_FORKED_RANGE_COUNT = 32;
@@ -136,7 +136,7 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
 
     /** Returns the most rows by which each bound of a total of {@code rowCount} rows moves over {@code distance} without a scan of its own. */
     long getMaxMoveCost(long rowCount, double distance) {
-        long maxRowCount = maxBufferBytes / BUFFER_BYTES_PER_MOVED_ROW;
+        long maxRowCount = maxBufferBytes / MOVES_PER_BUFFER / encoders.get().estimateRowBytes();
         // A stall must not cause scans, which would prolong it.
         return source.exceedsDelayMargin(distance) || !source.hasTimeWindow()
                 ? Math.min(maxRowCount, source.cache().getMinDirectCost() + rowCount / BOUNDARY_COST_DIVISOR)
@@ -198,7 +198,7 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
         if (!isJump || canMove) {
             target.advanceTo(window);
         }
-        boolean repaysMove = total.recordQuery(EncodedRows.Slice.sumCosts(slices) + Math.abs(nodeCount), canMove);
+        boolean repaysMove = total.recordQuery(EncodedRows.Slice.sumCosts(slices) + Math.abs(nodeCount), canMove, isJump);
         if (target.equals(total.getWindow()) ? !repaysMove : !hasCapacity(rollup)) {
             return new WindowRows(rollup, state.sums(), slices);
         }
@@ -280,7 +280,7 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
         windows.addAll(slides.keySet());
         ChangeLog.Version head = log.getHead();
         long minUseSeconds = SummaryCache.getClockSeconds() - SummaryCache.EXPIRY_SECONDS;
-        Set<SlidingWindow> loadedWindows = new HashSet<>();
+        Set<SlidingWindow.Slide> loadedSlides = new HashSet<>();
         for (WindowTotal total : listTotals()) {
             WindowTotal.State state = total.getState();
             SlidingWindow.Slide slide = slides.get(total.getWindow());
@@ -291,7 +291,7 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
                 removeTotal(total);
             } else if (slide != null) {
                 // One total reads the rows of the slide for all.
-                boolean loads = (state.window().equals(slide.from()) || (source.hasTimeWindow() && !state.window().equals(slide.to()) && !source.exceedsDelayMargin(state.window().measureDistance(slide.to())))) && loadedWindows.add(total.getWindow());
+                boolean loads = (state.window().equals(slide.from()) || (source.hasTimeWindow() &&  !source.exceedsDelayMargin(state.window().measureDistance(slide.to())))) && loadedSlides.add(new SlidingWindow.Slide(state.window(), slide.to()));
                 WindowTotal.State moved = tryMoveTotal(total, slide.to(), head, loads ? execution : null);
                 if (moved != null && total.getState().equals(state)) {
                     total.setState(moved);
@@ -365,7 +365,7 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
                     && added.stream()
                             .anyMatch(rollup -> rollup.getKeys().containsAll(own.getKeys())
                                     && rollup.getMeasures().containsAll(own.getMeasures())
-                                    && rollup.hasPartialKey() == own.hasPartialKey()
+                                    && own.getKeys().containsAll(rollup.getRequiredKeys())
                                     && RollupDesigner.servesSubsets(rollup)
                                     && hasTotal(rollup, total.getWindow()))) {
                 removeTotal(total);

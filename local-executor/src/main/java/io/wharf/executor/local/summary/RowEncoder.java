@@ -104,7 +104,9 @@ final class RowEncoder {
         return new RowEncoder(source, List.of(), List.of(), minValue, sharedJoins);
     }
 
-    long getMinValue() {
+    long estimateRowBytes() { return EncodedRows.estimateRowBytes(keys.size(), measures.size()); }
+
+long getMinValue() {
         return minValue;
     }
 

@@ -47,7 +47,10 @@ final class TableRollups {
     /** A build costs more for each row than a scan. That matters for the short scans that nobody waits to replace. */
     private static final int BACKGROUND_CREDIT_DIVISOR = 4;
 
-    private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos();
+    /** With more groups, FILTER clauses are part of the measures instead of keys. */
+private static final int MAX_CALL_FILTER_GROUP_COUNT = 16_384;
+
+private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A branch, and the position of a snapshot in its log. */
     private record Location(RollupTotals totals, ChangeLog.Position position) {}
@@ -121,7 +124,7 @@ final class TableRollups {
                     definition -> advisor.getKey(definition, window, execution), advisor::getMeasure, execution);
             if (query != null
                     && query.keys().size() <= Rollup.MAX_KEY_COUNT
-                    && Rollup.estimateGroupCount(query.keys()) <= Rollup.MAX_GROUP_COUNT) {
+                    && Rollup.estimateGroupCount(query.keys()) <= (plan.callFilters().isEmpty() ? Rollup.MAX_GROUP_COUNT : MAX_CALL_FILTER_GROUP_COUNT)) {
                 return query;
             }
         }
@@ -440,11 +443,21 @@ final class TableRollups {
         if (minNanos - cleanupNanos > CLEANUP_INTERVAL_NANOS && buildLock.tryAcquire() == null) {
             try {
                 cleanupNanos = minNanos;
-                removeUnusedColumns();
-            } finally {
+                replaceObsoleteKeys(); removeUnusedColumns(); } finally {
                 buildLock.releaseLock();
             }
         }
+    }
+
+    /** Groups and codes are never removed, so a sliding key whose obsolete values have become expensive is replaced, with its rollups. */
+    private void replaceObsoleteKeys() {
+        List<Rollup> rollups = branches.stream().flatMap(branch -> branch.getRollups().stream()).toList();
+        for (Rollup rollup : rollups) {
+            for (RollupKey key : rollup.getRequiredKeys()) {
+                if (key.hasObsoleteValues() && rollup.getGroupCount() > Rollup.MAX_GROUP_COUNT / 2) { key.recordFailure(); }
+            }
+        }
+        rollups.stream().filter(rollup -> Iterables.any(rollup.getRequiredKeys(), RollupColumn::hasFailed)).forEach(Rollup::recordFailure);
     }
 
     private void removeUnusedColumns() {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,7 +32,10 @@ final class WindowTotal {
     private final Rollup rollup;
     private final SlidingWindow window;
     private final AtomicLong queryCost = new AtomicLong();
-    private volatile State state;
+    /** The first query that is many rows from a state moves it at once. */
+private final AtomicBoolean hasJumpingQuery = new AtomicBoolean();
+
+private volatile State state;
     private volatile long lastUseSeconds = SummaryCache.getClockSeconds();
     private volatile long idleRowCount;
     private volatile double maxDistance = Double.POSITIVE_INFINITY;
@@ -63,15 +67,14 @@ final class WindowTotal {
 
     /** Every state is valid, so it does not matter which of two concurrent calls wins. */
     void setState(State newState) {
-        state = newState;
-    }
+        state = newState; hasJumpingQuery.set(false); }
 
     long getLastUseSeconds() {
         return lastUseSeconds;
     }
 
     /** Records a query whose slices cost {@code cost}, and returns whether it should move the total. */
-    boolean recordQuery(long cost, boolean canMove) {
+    boolean recordQuery(long cost, boolean canMove, boolean isJump) {
         long clockSeconds = SummaryCache.getClockSeconds();
         if (lastUseSeconds != clockSeconds || idleRowCount != 0) {
             lastUseSeconds = clockSeconds;
@@ -79,7 +82,7 @@ final class WindowTotal {
         }
         long spentCost = queryCost.addAndGet(cost);
         return canMove
-                && spentCost > MOVE_COST_FACTOR * cost + state.sums.getSizeBytes() / COPIED_BYTES_PER_ROW
+                && (spentCost > MOVE_COST_FACTOR * cost + state.sums.getSizeBytes() / COPIED_BYTES_PER_ROW || (isJump && !hasJumpingQuery.getAndSet(true)))
                 && queryCost.compareAndSet(spentCost, 0);
     }
 
