@@ -150,7 +150,10 @@ public final class Engine implements SqlService, AutoCloseable {
             String userName, String databaseName, int processId, Map<String, String> settings, SessionClient client) {
         try {
             SessionDatabase database = new SessionDatabase(
-                    AdministrativeSessions.openDatabase(services, userName, databaseName), databaseName, combiners);
+                    services.admission(),
+                    AdministrativeSessions.openDatabase(services, userName, databaseName),
+                    databaseName,
+                    combiners);
             accessMigration.startMigration(database.getDatabase());
             return new Session(services, database, userName, processId, settings, client);
         } catch (StoreUnavailableException e) {

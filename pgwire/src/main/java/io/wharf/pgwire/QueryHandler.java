@@ -35,9 +35,9 @@ final class QueryHandler implements AutoCloseable {
     private static final Set<String> TRANSACTION_STATEMENTS = Set.of("BEGIN", "BEGIN READ ONLY", "COMMIT", "ROLLBACK");
 
     /** The size of a parsed query, which counts once for all sessions, covers a text of this length with its comments. */
-private static final int MAX_SHARED_TEXT_LENGTH = 1024;
+    private static final int MAX_SHARED_TEXT_LENGTH = 1024;
 
-private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
+    private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
     private static final long MAX_UNACCOUNTED_PLAN_BYTES = 32 << 10;
 
     /** What it takes to prepare a large unnamed statement again, whose plan an idle connection does not keep. */
@@ -181,7 +181,7 @@ private static final int MAX_UNACCOUNTED_NAME_LENGTH = 63;
             return () -> unaccountedStatementCount--;
         }
         boolean isTextCounted = statement != null && statement.isQuery() && sql.length() <= MAX_SHARED_TEXT_LENGTH;
-return session.retainStatement(statement, (long) name.length() + (isTextCounted ? 0 : sql.length()));
+        return session.retainStatement(statement, (long) name.length() + (isTextCounted ? 0 : sql.length()));
     }
 
     private void retainText(StatementText text) {

@@ -83,9 +83,11 @@ public final class OverloadDetector {
                 || delayNanos <= current.targetNanos;
     }
 
-    boolean hasStartedWarmup() { return Objects.requireNonNull(state.get()).sampleCount == WARMUP_START_SAMPLE_COUNT; }
+    boolean hasStartedWarmup() {
+        return Objects.requireNonNull(state.get()).sampleCount == WARMUP_START_SAMPLE_COUNT;
+    }
 
-boolean isOverloaded() {
+    boolean isOverloaded() {
         return Objects.requireNonNull(state.get()).overloaded;
     }
 

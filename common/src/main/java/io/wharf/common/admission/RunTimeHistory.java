@@ -11,8 +11,8 @@ final class RunTimeHistory {
     private static final int SLOT_COUNT = 1 << 14;
     private static final int MAX_HASHED_LENGTH = 1024;
     private static final int AVERAGED_RUN_COUNT = 8;
-    /** Run times below this are not recorded, so that fast statements write no shared memory. */
-    private static final long MIN_RECORDED_NANOS = Duration.ofMillis(1).toNanos();
+    /** Run times below this are not recorded, so that fast statements write no shared memory. Outliers can therefore raise any average to it. */
+    private static final long MIN_RECORDED_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
     private final AtomicLongArray averageNanos = new AtomicLongArray(SLOT_COUNT);
 

@@ -38,6 +38,8 @@ public final class SessionScheduler {
     /** The medium carriers may get only this fraction of the cores. */
     private static final int MEDIUM_SHARE_DIVISOR = 2;
 
+    private static final int MEDIUM_REQUESTS_PER_CORE = 16;
+
     /** About ten times the cost of a refusal. */
     private static final long RUN_NANOS_PER_REFUSAL_CREDIT = 300_000;
 
@@ -50,7 +52,10 @@ public final class SessionScheduler {
     private final int coreCount;
     private final DelayLimits limits;
     private final CarrierPool fastPool;
-    private final CarrierPool slowPool; private final CarrierPool mediumPool; private final AtomicLong mediumRunNanos = new AtomicLong(); private volatile long separationEndNanos = System.nanoTime();
+    private final CarrierPool slowPool;
+    private final CarrierPool mediumPool;
+    private final AtomicLong mediumRunNanos = new AtomicLong();
+    private volatile long separationEndNanos = System.nanoTime();
     private volatile OverloadDetector fastDetector;
     private volatile OverloadDetector slowDetector;
     private volatile RunTimeHistory history = new RunTimeHistory();
@@ -74,7 +79,8 @@ public final class SessionScheduler {
         this.limits = limits;
         this.fastPool = new CarrierPool("session-carrier", coreCount);
         this.slowPool = new CarrierPool("slow-session-carrier", coreCount);
-        this.mediumPool = new CarrierPool("medium-session-carrier", coreCount); this.fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
+        this.mediumPool = new CarrierPool("medium-session-carrier", coreCount);
+        this.fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         this.slowDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         long periodNanos = CarrierPool.TIME_SLICE.toNanos();
         var _ = Executors.newSingleThreadScheduledExecutor(
@@ -83,7 +89,8 @@ public final class SessionScheduler {
                         FatalErrors.guardTask(() -> {
                             detectPause();
                             fastPool.monitorCarriers();
-                            mediumPool.monitorCarriers(); slowPool.monitorCarriers();
+                            mediumPool.monitorCarriers();
+                            slowPool.monitorCarriers();
                         }),
                         periodNanos,
                         periodNanos,
@@ -99,7 +106,9 @@ public final class SessionScheduler {
     public void resetAdmission() {
         fastDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
         slowDetector = new OverloadDetector(limits, OverloadDetector.LOAD_ONSET);
-        history = new RunTimeHistory(); separationEndNanos = System.nanoTime(); }
+        history = new RunTimeHistory();
+        separationEndNanos = System.nanoTime();
+    }
 
     SocketPoller getPoller() {
         return fastPool.getPoller();
@@ -155,14 +164,19 @@ public final class SessionScheduler {
     }
 
     /** {@code expectedNanos} is 0 for a request that was admitted as a fast one. */
-void submitStartedRequest(Runnable continuation, long arrivalNanos, long runNanos, long expectedNanos) {
+    void submitStartedRequest(Runnable continuation, long arrivalNanos, long runNanos, long expectedNanos) {
         long countedNanos = Math.min(Math.max(runNanos, expectedNanos), LONG_RUN_NANOS);
         if (!isSlow(countedNanos) && expectedNanos > 0) {
-        mediumRunNanos.addAndGet(expectedNanos);
-        mediumPool.submitContinuation(() -> { mediumRunNanos.addAndGet(-expectedNanos); continuation.run(); }, arrivalNanos);
-        return;
-    }
-    if (!isSlow(countedNanos)) {
+            mediumRunNanos.addAndGet(expectedNanos);
+            mediumPool.submitContinuation(
+                    () -> {
+                        mediumRunNanos.addAndGet(-expectedNanos);
+                        continuation.run();
+                    },
+                    arrivalNanos);
+            return;
+        }
+        if (!isSlow(countedNanos)) {
             fastPool.submitContinuation(continuation, System.nanoTime());
             return;
         }
@@ -186,18 +200,31 @@ void submitStartedRequest(Runnable continuation, long arrivalNanos, long runNano
 
     boolean tryAdmitNewRequest(long arrivalNanos, long delayNanos) {
         long nowNanos = System.nanoTime();
-        if (!slowDetector.hasStartedWarmup()) { // The first slow statements of a node that has long been under load need no warm-up.
- slowDetector.addSample(nowNanos, 0, 0); } boolean admitted = fastDetector.tryAdmit(nowNanos, arrivalNanos, fastPool.getWaitingCount(), delayNanos);
-        if (!admitted) { separationEndNanos = nowNanos + SEPARATION_NANOS; }
+        if (!slowDetector
+                .hasStartedWarmup()) { // The first slow statements of a node that has long been under load need no
+            // warm-up.
+            slowDetector.addSample(nowNanos, 0, 0);
+        }
+        boolean admitted = fastDetector.tryAdmit(nowNanos, arrivalNanos, fastPool.getWaitingCount(), delayNanos);
+        if (!admitted) {
+            separationEndNanos = nowNanos + SEPARATION_NANOS;
+        }
         return admitted;
     }
 
     /** Returns whether a statement that is not slow should leave the fast queue, so that it causes no refusal of cheaper ones. */
-    boolean isMedium(long expectedNanos) { return expectedNanos >= MIN_MEDIUM_NANOS && separationEndNanos - System.nanoTime() > 0; }
+    boolean isMedium(long expectedNanos) {
+        return expectedNanos >= MIN_MEDIUM_NANOS && separationEndNanos - System.nanoTime() > 0;
+    }
 
     boolean tryAdmitMediumRequest() {
-        boolean admitted = mediumPool.getWaitingCount() <= limits.guaranteedWaitingCount() || MEDIUM_SHARE_DIVISOR * mediumRunNanos.get() / coreCount <= limits.targetDelay().toNanos();
-        if (!admitted) { separationEndNanos = System.nanoTime() + SEPARATION_NANOS; }
+        boolean admitted = mediumPool.getWaitingCount()
+                        <= Math.min(limits.guaranteedWaitingCount(), MEDIUM_REQUESTS_PER_CORE * coreCount)
+                || MEDIUM_SHARE_DIVISOR * mediumRunNanos.get() / coreCount
+                        <= limits.targetDelay().toNanos();
+        if (!admitted) {
+            separationEndNanos = System.nanoTime() + SEPARATION_NANOS;
+        }
         return admitted;
     }
 

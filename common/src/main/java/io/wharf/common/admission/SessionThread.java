@@ -91,12 +91,17 @@ public final class SessionThread {
             long averageNanos = scheduler.getHistory().getAverageNanos(slot);
             boolean slow = SessionScheduler.isSlow(averageNanos);
             boolean changesQueue = slow || scheduler.isMedium(averageNanos);
-    if (changesQueue && !(slow ? scheduler.tryAdmitSlowRequest(arrivalNanos, averageNanos) : scheduler.tryAdmitMediumRequest()) && !isAdmitted) {
+            if (changesQueue
+                    && !(slow
+                            ? scheduler.tryAdmitSlowRequest(arrivalNanos, averageNanos)
+                            : scheduler.tryAdmitMediumRequest())
+                    && !isAdmitted) {
                 return false;
             }
             scheduler.addRefusalCredit(averageNanos);
             historySlot = slot;
-            if (changesQueue) { expectedNanos = averageNanos;
+            if (changesQueue) {
+                expectedNanos = averageNanos;
                 yieldCarrier();
             }
         }

@@ -86,14 +86,19 @@ class SessionSchedulerTest {
         assertThat(otherAdmitted.join()).isTrue();
     }
 
-    @Test void refusesStatementsOfAFewMillisecondsWhileItAdmitsCheaperOnes() {
+    @Test
+    void refusesStatementsOfAFewMillisecondsWhileItAdmitsCheaperOnes() {
         CompletableFuture<Long> refusedRunNanos = new CompletableFuture<>();
         String sql = "SELECT medium()";
         for (int index = 0; index < 50; index++) {
             startSession(session -> {
-                if (!session.tryAdmitRequest()) { Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20)); }
-                else if (session.tryAdmitStatement(sql, false)) { occupyCarrier(5); }
-                else if (session.tryAdmitStatement("SELECT fast()", false)) { refusedRunNanos.complete(scheduler.getHistory().getAverageNanos(RunTimeHistory.computeSlot(sql))); }
+                if (!session.tryAdmitRequest()) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+                } else if (session.tryAdmitStatement(sql, false)) {
+                    occupyCarrier(5);
+                } else if (session.tryAdmitStatement("SELECT fast()", false)) {
+                    refusedRunNanos.complete(scheduler.getHistory().getAverageNanos(RunTimeHistory.computeSlot(sql)));
+                }
                 session.finishRequest(false);
             });
         }
@@ -101,7 +106,8 @@ class SessionSchedulerTest {
         assertThat(refusedRunNanos.join()).isLessThan(CarrierPool.TIME_SLICE.toNanos());
     }
 
-    @Test void refusesOnlyLongStatementsDuringTheirBacklog() {
+    @Test
+    void refusesOnlyLongStatementsDuringTheirBacklog() {
         String mediumSql = "SELECT medium()";
         scheduler.getHistory().recordRun(RunTimeHistory.computeSlot(mediumSql), SessionScheduler.LONG_RUN_NANOS);
         for (int index = 0; index < 10; index++) {

@@ -1,7 +1,5 @@
 package io.wharf.engine.admission;
 
-import io.wharf.engine.statement.BoundPlan;
-import java.util.function.BiConsumer;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.wharf.common.WharfException;
@@ -10,8 +8,10 @@ import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ValueSizes;
 import io.wharf.engine.api.SqlSession;
+import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.StatementHandle;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the heap that the sessions of one node keep between requests. Thread-safe. */
@@ -39,8 +39,8 @@ public final class SessionMemory {
     /** The reference counts of the shared statements and plans of the retained handles. */
     private final Multiset<Object> retainedObjects = ConcurrentHashMultiset.create();
 
-/** One instance for all handles, of which a node has millions. */
-private final BiConsumer<BoundPlan, BoundPlan> planListener = this::replacePlan;
+    /** One instance for all handles, of which a node has millions. */
+    private final BiConsumer<BoundPlan, BoundPlan> planListener = this::replacePlan;
 
     public SessionMemory(Limits limits) {
         this.limits = limits;
@@ -89,8 +89,10 @@ private final BiConsumer<BoundPlan, BoundPlan> planListener = this::replacePlan;
 
     /** Returns whether that added bytes to the account. */
     private boolean retainHandle(StatementHandle handle) {
-        if (!handle.addReference(planListener)) { return false; }
-boolean addsSyntax = retainObject(
+        if (!handle.addReference(planListener)) {
+            return false;
+        }
+        boolean addsSyntax = retainObject(
                 handle.getSharedStatement(), handle.getSharedStatement().estimateSyntaxBytes());
         boolean addsPlan =
                 retainObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());
@@ -98,13 +100,15 @@ boolean addsSyntax = retainObject(
     }
 
     private void replacePlan(BoundPlan oldPlan, BoundPlan newPlan) {
-        if (retainObject(newPlan, newPlan.estimateSizeBytes()) && newPlan.estimateSizeBytes() > oldPlan.estimateSizeBytes()) {
+        if (retainObject(newPlan, newPlan.estimateSizeBytes())
+                && newPlan.estimateSizeBytes() > oldPlan.estimateSizeBytes()) {
             requireFreeBytes(() -> releaseObject(newPlan, newPlan.estimateSizeBytes()));
         }
         releaseObject(oldPlan, oldPlan.estimateSizeBytes());
     }
 
-    private void releaseHandle(StatementHandle handle) { if (handle.removeReference()) {
+    private void releaseHandle(StatementHandle handle) {
+        if (handle.removeReference()) {
             releaseObject(
                     handle.getSharedStatement(), handle.getSharedStatement().estimateSyntaxBytes());
             releaseObject(handle.getLastPlan(), handle.getLastPlan().estimateSizeBytes());

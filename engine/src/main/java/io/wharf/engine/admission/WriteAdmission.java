@@ -1,12 +1,14 @@
 package io.wharf.engine.admission;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.MapMaker;
 import io.wharf.common.Cancellation;
 import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.common.admission.DelayLimits;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import java.util.Map;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */
 public final class WriteAdmission {
@@ -18,6 +20,8 @@ public final class WriteAdmission {
     private final WriteLimits limits;
     private final AdmissionQueue bulkPermits;
     private final MemoryAccount heapAccount;
+    private final Map<String, CommitAdmission> commitAdmissions =
+            new MapMaker().weakValues().makeMap();
 
     public WriteAdmission(WriteLimits limits) {
         this.limits = limits;
@@ -27,6 +31,12 @@ public final class WriteAdmission {
                 limits.maxBulkStatementCount(),
                 DelayLimits.createBatch(limits.maxBulkStatementCount() * QUEUED_STATEMENTS_PER_PERMIT),
                 Ticker.systemTicker());
+    }
+
+    /** Returns the instance that the open sessions of the database share. */
+    public CommitAdmission getCommitAdmission(String databaseId) {
+        return commitAdmissions.computeIfAbsent(
+                databaseId, _ -> new CommitAdmission(heapAccount::getUsedBytes, Ticker.systemTicker()));
     }
 
     /** Returns an empty reservation, which grows with a statement's changes. */

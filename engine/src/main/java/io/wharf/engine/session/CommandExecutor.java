@@ -255,6 +255,9 @@ final class CommandExecutor {
     private WriteStatement executeWrite(StatementRun run, boolean endsTransaction) {
         BoundPlan plan = run.getStatement().getLastPlan();
         run.requireWritable(getCommandName(plan.getCommand()));
+        if (!session.transactions.isInBlock()) {
+            session.database.admitWrite();
+        }
         CommandQueries.listWrites(plan.getCommand()).forEach(session.getAccess()::separateGenerators);
         Transaction transaction = session.transactions.getTransaction();
         WriteReservation reservation = session.services.admission().createReservation();

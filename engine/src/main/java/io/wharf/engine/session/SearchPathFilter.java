@@ -1,9 +1,9 @@
 package io.wharf.engine.session;
 
-import java.util.ArrayList;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.access.SessionAccess;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,12 +48,18 @@ final class SearchPathFilter {
 
     private List<String> filterPath(List<String> fullPath, SchemaCatalog catalog, boolean confirmDenials) {
         List<String> undecidedNames = new ArrayList<>(fullPath.size());
-    for (String name : fullPath) { if (catalog.getSchemaNames().contains(name) && !usageBySchema.containsKey(name)) { undecidedNames.add(name); } }
-List<String> deniedNames = undecidedNames.isEmpty()
+        for (String name : fullPath) {
+            if (catalog.getSchemaNames().contains(name) && !usageBySchema.containsKey(name)) {
+                undecidedNames.add(name);
+            }
+        }
+        List<String> deniedNames = undecidedNames.isEmpty()
                 ? List.of()
                 : access.listUnusableSchemas(undecidedNames, catalog, confirmDenials);
-        if (deniedNames.isEmpty() && !usageBySchema.containsValue(false)) { return fullPath; }
-return fullPath.stream()
+        if (deniedNames.isEmpty() && !usageBySchema.containsValue(false)) {
+            return fullPath;
+        }
+        return fullPath.stream()
                 .filter(name -> usageBySchema.getOrDefault(name, !deniedNames.contains(name)))
                 .toList();
     }

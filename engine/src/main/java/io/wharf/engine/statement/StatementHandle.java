@@ -1,6 +1,5 @@
 package io.wharf.engine.statement;
 
-import java.util.function.BiConsumer;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -23,7 +22,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's prepared statement. Its parameter and result types stay fixed while its plan follows the schema. */
@@ -55,7 +54,8 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     private final ZoneId literalTimeZone;
     private @Nullable List<ResultColumn> resultColumns;
     private BoundPlan plan;
-    private @Nullable BiConsumer<BoundPlan, BoundPlan> planListener; private int referenceCount;
+    private @Nullable BiConsumer<BoundPlan, BoundPlan> planListener;
+    private int referenceCount;
 
     private StatementHandle(
             SharedStatement statement,
@@ -267,10 +267,19 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     }
 
     /** Returns whether this is the first reference. Until the last is removed, {@code listener} gets the old and the new plan before each change, and rejects it by throwing. */
-    public boolean addReference(BiConsumer<BoundPlan, BoundPlan> listener) { planListener = listener; return referenceCount++ == 0; }
+    public boolean addReference(BiConsumer<BoundPlan, BoundPlan> listener) {
+        planListener = listener;
+        return referenceCount++ == 0;
+    }
 
     /** Returns whether this was the last reference. */
-    public boolean removeReference() { if (--referenceCount > 0) { return false; } planListener = null; return true; }
+    public boolean removeReference() {
+        if (--referenceCount > 0) {
+            return false;
+        }
+        planListener = null;
+        return true;
+    }
 
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {

@@ -7,6 +7,8 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.admission.CommitAdmission;
+import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.lock.LockFence;
 import io.wharf.engine.lock.SessionLocks;
 import io.wharf.engine.write.PointTransaction;
@@ -34,6 +36,7 @@ public final class SessionDatabase {
     private final Database database;
     private final String name;
     private final WriteCombiners combiners;
+    private final CommitAdmission admission;
     private @Nullable SessionLocks locks;
     private long minVersion;
     private final Queue<DatabaseState> streamSnapshots = new ConcurrentLinkedQueue<>();
@@ -41,10 +44,11 @@ public final class SessionDatabase {
     private boolean needsHeadConfirmation;
     private volatile @Nullable DatabaseState openSnapshot;
 
-    public SessionDatabase(Database database, String name, WriteCombiners combiners) {
+    public SessionDatabase(WriteAdmission writeAdmission, Database database, String name, WriteCombiners combiners) {
         this.name = name;
         this.database = database;
         this.combiners = combiners;
+        this.admission = writeAdmission.getCommitAdmission(database.getId());
     }
 
     /** Returns the name to which the client connected. In an administrative session, it is not that of {@link #getDatabase}. */
@@ -100,6 +104,11 @@ public final class SessionDatabase {
         locks = sessionLocks;
     }
 
+    /** See {@link CommitAdmission#admitWrite}. */
+    public void admitWrite() {
+        admission.admitWrite();
+    }
+
     boolean hasLocks() {
         return locks != null && locks.hasLocks();
     }
@@ -126,6 +135,7 @@ public final class SessionDatabase {
     private boolean tryCommit(BooleanSupplier commit) {
         boolean wasSent = commitSent;
         commitSent = true;
+        admission.startCommit();
         try {
             boolean applied = commit.getAsBoolean();
             commitSent = wasSent || applied;
@@ -136,6 +146,8 @@ public final class SessionDatabase {
         } catch (StoreUnavailableException e) {
             commitSent = wasSent;
             throw e;
+        } finally {
+            admission.finishCommit();
         }
     }
 

@@ -18,8 +18,8 @@ public final class HeapTarget {
     private static final long HEADROOM_BYTES = Math.clamp(MemoryPool.HEAP.getHeapBytes() / 5, 1L << 30, 3L << 30);
     private static final long PERIOD_MILLIS = 500;
 
-/** Committed memory needs no first touch. The rest is for allocations beyond the limit, which would otherwise raise it again and again. */
-private static final double COMMITTED_SHARE = 0.75;
+    /** Committed memory needs no first touch. The rest is for allocations beyond the limit, which would otherwise raise it again and again. */
+    private static final double COMMITTED_SHARE = 0.75;
 
     private HeapTarget() {}
 
@@ -39,7 +39,10 @@ private static final double COMMITTED_SHARE = 0.75;
     /** The margin above the live size lets garbage collect in the old generation between major collections. */
     private static void updateLimit(MemoryPoolMXBean oldGeneration) {
         long liveBytes = oldGeneration.getCollectionUsage().getUsed();
-        long limitBytes = Math.min(Math.max(liveBytes + liveBytes / 2 + HEADROOM_BYTES, (long) (COMMITTED_SHARE * Runtime.getRuntime().totalMemory())), MemoryPool.HEAP.getHeapBytes());
+        long limitBytes = Math.min(
+                Math.max(liveBytes + liveBytes / 2 + HEADROOM_BYTES, (long)
+                        (COMMITTED_SHARE * Runtime.getRuntime().totalMemory())),
+                MemoryPool.HEAP.getHeapBytes());
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
     }

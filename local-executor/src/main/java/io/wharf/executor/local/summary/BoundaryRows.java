@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The encoded rows around the moving bounds of a table's windows. They are read ahead in blocks, once for all rollups. Thread-safe. */
 final class BoundaryRows {
-    private static final double TARGET_ROW_COUNT = 16_384; private static final long MAX_READ_AHEAD_ROW_COUNT = 65_536; private static final int MAX_MARGIN_ATTEMPT_COUNT = 3;
+    private static final double TARGET_ROW_COUNT = 16_384;
+    private static final long MAX_READ_AHEAD_ROW_COUNT = 65_536;
+    private static final int MAX_MARGIN_ATTEMPT_COUNT = 3;
 
     /** A block with few rows says little about the density further on. */
     private static final double MAX_GROWTH_FACTOR = 8;
@@ -168,7 +170,9 @@ final class BoundaryRows {
         int attemptCount = 0;
         do {
             // Delayed queries need the rows before the range.
-            loaded = new ValueRange(Math.max(minStart, LongMath.saturatedSubtract(range.start(), margin)), Math.clamp(LongMath.saturatedAdd(range.start(), margin), required.end(), maxEnd));
+            loaded = new ValueRange(
+                    Math.max(minStart, LongMath.saturatedSubtract(range.start(), margin)),
+                    Math.clamp(LongMath.saturatedAdd(range.start(), margin), required.end(), maxEnd));
             scan = encoder.openScan(loaded, head.snapshot(), execution);
             margin = ++attemptCount < MAX_MARGIN_ATTEMPT_COUNT ? (long) (margin / MAX_GROWTH_FACTOR) : 0;
         } while (scan.getCost() > Math.min(maxCost, MAX_READ_AHEAD_ROW_COUNT) && !loaded.equals(required));

@@ -56,12 +56,13 @@ final class EncodedRows {
     }
 
     long getSizeBytes() {
-        return OVERHEAD_BYTES
-                + values.getSizeBytes()
-                + getRowCount() * estimateRowBytes(keys.size(), 0); }
+        return OVERHEAD_BYTES + values.getSizeBytes() + getRowCount() * estimateRowBytes(keys.size(), 0);
+    }
 
     /** Assumes two lanes for each measure. */
-    static long estimateRowBytes(int keyCount, int measureCount) { return Long.BYTES * (1 + 2L * measureCount) + (long) (Character.BYTES + GROUP_ID_BYTES) * keyCount; }
+    static long estimateRowBytes(int keyCount, int measureCount) {
+        return Long.BYTES * (1 + 2L * measureCount) + (long) (Character.BYTES + GROUP_ID_BYTES) * keyCount;
+    }
 
     /** Appends the rows in {@code range}, if there are any, to {@code output}. */
     void collectSlice(ValueRange range, int sign, List<Slice> output) {

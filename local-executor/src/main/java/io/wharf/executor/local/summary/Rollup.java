@@ -33,7 +33,8 @@ final class Rollup {
     private final List<RollupKey> keys;
     private final List<RollupMeasure> measures;
     private final Set<RollupColumn> columnsWithJoins;
-    private final boolean hasPartialKey; private final List<RollupKey> requiredKeys;
+    private final boolean hasPartialKey;
+    private final List<RollupKey> requiredKeys;
     private final long signature;
 
     /** The first bit of each key in the packed codes, and the end of the last key. */
@@ -51,7 +52,9 @@ final class Rollup {
         this.hasPartialKey = Iterables.any(keys, RollupKey::isPartial);
         this.columnsWithJoins = RollupColumn.selectJoined(Iterables.concat(keys, measures));
         this.signature = RollupColumn.computeSignature(keys, measures);
-        this.requiredKeys = keys.stream().filter(key -> key.isPartial() || key.isSliding()).toList(); this.bitOffsets = assignBits(keys);
+        this.requiredKeys =
+                keys.stream().filter(key -> key.isPartial() || key.isSliding()).toList();
+        this.bitOffsets = assignBits(keys);
         this.groups = new Groups(dictionary.getKeys(), bitOffsets);
     }
 
@@ -77,9 +80,11 @@ final class Rollup {
     }
 
     /** Returns the keys that multiply the groups too much for the queries without them. */
-List<RollupKey> getRequiredKeys() { return requiredKeys; }
+    List<RollupKey> getRequiredKeys() {
+        return requiredKeys;
+    }
 
-void recordFailure() {
+    void recordFailure() {
         failed = true;
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.sql.plan.Expressions;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -11,6 +10,7 @@ import com.google.common.math.LongMath;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.PlanSizes;
 import java.util.Collection;
 import java.util.HashSet;
@@ -118,7 +118,12 @@ final class RollupAdvisor {
 
     private RollupKey createKey(RollupColumn.Definition definition, ValueRange window, Execution execution) {
         try {
-            return new RollupKey(definition, source.sampleValues(definition, window, execution), source.windowSymbol() != null && Expressions.getReferencedSymbols(definition.expression()).contains(source.windowSymbol()));
+            return new RollupKey(
+                    definition,
+                    source.sampleValues(definition, window, execution),
+                    source.windowSymbol() != null
+                            && Expressions.getReferencedSymbols(definition.expression())
+                                    .contains(source.windowSymbol()));
         } catch (WharfException e) {
             if (!e.getSqlState().isDataException()) {
                 throw e;

@@ -63,8 +63,10 @@ final class RollupDesigner {
 
     /** Returns whether {@code rollup} is small enough for the queries that need only some of its keys, including the required ones. Any replacement of one with a sliding key would grow too. */
     static boolean servesSubsets(Rollup rollup) {
-        return Iterables.any(rollup.getRequiredKeys(), RollupKey::isSliding) || rollup.getGroupCount()
-                <= MAX_GROWTH_FACTOR * (rollup.hasPartialKey() ? MAX_PARTIAL_GROUP_COUNT : MAX_COMBINED_GROUP_COUNT);
+        return Iterables.any(rollup.getRequiredKeys(), RollupKey::isSliding)
+                || rollup.getGroupCount()
+                        <= MAX_GROWTH_FACTOR
+                                * (rollup.hasPartialKey() ? MAX_PARTIAL_GROUP_COUNT : MAX_COMBINED_GROUP_COUNT);
     }
 
     private static boolean canCombine(Set<RollupKey> keys) {

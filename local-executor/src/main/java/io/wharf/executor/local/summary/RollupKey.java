@@ -21,13 +21,16 @@ final class RollupKey extends RollupColumn {
     private static final int MIN_SAMPLE_FREQUENCY = 6;
 
     private final KeyDictionary dictionary;
-    private final boolean partial; private final boolean sliding;
+    private final boolean partial;
+    private final boolean sliding;
 
-/** Only sweeps use it. */
-private int settledCodeCount;
+    /** Only sweeps use it. */
+    private int settledCodeCount;
 
     /** {@code sample} has the values of {@code definition} for some rows. */
-    RollupKey(Definition definition, ColumnVector sample, boolean sliding) { super(definition); this.sliding = sliding;
+    RollupKey(Definition definition, ColumnVector sample, boolean sliding) {
+        super(definition);
+        this.sliding = sliding;
         List<SqlType> types = List.of(definition.expression().type());
         GroupTable distinct = new GroupTable(types);
         int[] ids = distinct.addGroups(new RowBatch(List.of(sample), sample.size()));
@@ -55,7 +58,9 @@ private int settledCodeCount;
     }
 
     /** Returns whether the key reads the window column, like a time bucket. Such a key gains values for ever. */
-    boolean isSliding() { return sliding; }
+    boolean isSliding() {
+        return sliding;
+    }
 
     /** Returns whether a sliding key has twice the values that it had at the first call, so that many have probably left all windows. */
     boolean hasObsoleteValues() {

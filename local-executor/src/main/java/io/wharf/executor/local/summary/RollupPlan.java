@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import java.util.Map;
 import io.wharf.data.SqlType;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Execution;
@@ -11,6 +10,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ record RollupPlan(
         List<RowExpression> inputs,
         List<Step> deferredSteps,
         List<RowExpression> measures,
-        List<Integer> measureIndexes, Map<Integer, Expression> callFilters,
+        List<Integer> measureIndexes,
+        Map<Integer, Expression> callFilters,
         AggregateSummary.Layout layout) {
     /**
      * A condition on table rows.
@@ -42,10 +43,14 @@ record RollupPlan(
     record Filter(RowExpression condition, @Nullable RowExpression operand, Expression test) {}
 
     /** Returns the input symbol of a call that depends only on the distinct values of its argument. */
-    static Symbol createArgumentSymbol(Plan.AggregateCall call) { return createInputSymbol(call, call.arguments().getFirst().type()); }
+    static Symbol createArgumentSymbol(Plan.AggregateCall call) {
+        return createInputSymbol(call, call.arguments().getFirst().type());
+    }
 
     /** A call has at most one input. No plan has a negative symbol id. */
-    static Symbol createInputSymbol(Plan.AggregateCall call, SqlType type) { return new Symbol(Integer.MIN_VALUE / 2 - call.symbol().id(), type); }
+    static Symbol createInputSymbol(Plan.AggregateCall call, SqlType type) {
+        return new Symbol(Integer.MIN_VALUE / 2 - call.symbol().id(), type);
+    }
 
     /** Returns the query for {@code execution}, or null if a column is unknown or has failed, or a dictionary lacks values that the query needs. */
     @Nullable

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Streams;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,9 @@ final class RollupPlanner {
                 RollupSource.createSource(shape.pipeline().access().getScan(), shape.window(), planner);
         RollupPlanner inlining = new RollupPlanner(shape.pipeline(), source, planner.liveSymbols());
         RollupPlan preferred = inlining.compilePlan(layout, true, true);
-    RollupPlan filtered = preferred == null || preferred.callFilters().isEmpty() ? null : new RollupPlanner(shape.pipeline(), source, planner.liveSymbols()).compilePlan(layout, true, false);
+        RollupPlan filtered = preferred == null || preferred.callFilters().isEmpty()
+                ? null
+                : new RollupPlanner(shape.pipeline(), source, planner.liveSymbols()).compilePlan(layout, true, false);
         RollupPlan other = inlining.joinedTables.isEmpty()
                 ? null
                 : new RollupPlanner(shape.pipeline(), source, planner.liveSymbols()).compilePlan(layout, false, false);
@@ -72,7 +74,8 @@ final class RollupPlanner {
                 .toList();
     }
 
-    private @Nullable RollupPlan compilePlan(AggregateSummary.Layout layout, boolean inlinesJoins, boolean defersCallFilters) {
+    private @Nullable RollupPlan compilePlan(
+            AggregateSummary.Layout layout, boolean inlinesJoins, boolean defersCallFilters) {
         listExactConditions(pipeline.access()).forEach(splitter::addFilter);
         for (Step step : pipeline.steps()) {
             if (!(inlinesJoins && step instanceof JoinStep join && tryInlineJoin(join))) {
@@ -89,7 +92,8 @@ final class RollupPlanner {
         }
         List<Symbol> inputSymbols = Stream.concat(
                         splitter.listInputs(layout.keys()).stream(),
-                        valueCalls.stream().map(RollupPlan::createArgumentSymbol)).collect(Collectors.toCollection(ArrayList::new));
+                        valueCalls.stream().map(RollupPlan::createArgumentSymbol))
+                .collect(Collectors.toCollection(ArrayList::new));
         if (!layout.listCallInputs().stream().allMatch(splitter::isLocalSymbol)
                 || !inputSymbols.stream().allMatch(symbol -> Vectors.hasExactEquality(symbol.type()))) {
             return null;
@@ -110,14 +114,19 @@ final class RollupPlanner {
         }
         valueCalls.forEach(call -> definitions.put(RollupPlan.createArgumentSymbol(call), getArgument(call)));
         List<Expression> arguments = new ArrayList<>();
-    Map<Integer, Expression> callFilters = new HashMap<>();
-    for (Plan.AggregateCall call : layout.calls()) {
-        boolean hasMeasure = RollupMeasure.supportsCall(call);
-        Expression callFilter = defersCallFilters && hasMeasure ? tryDeferFilter(call, inputSymbols) : null;
-        if (callFilter != null) { callFilters.put(arguments.size(), callFilter); }
-        arguments.add(callFilter != null ? getUnfilteredArgument(call) : hasMeasure ? getArgument(call) : Expressions.TRUE);
-    }
-    List<Expression> measures = arguments.stream()
+        Map<Integer, Expression> callFilters = new HashMap<>();
+        for (Plan.AggregateCall call : layout.calls()) {
+            boolean hasMeasure = RollupMeasure.supportsCall(call);
+            Expression callFilter = defersCallFilters && hasMeasure ? tryDeferFilter(call, inputSymbols) : null;
+            if (callFilter != null) {
+                callFilters.put(arguments.size(), callFilter);
+            }
+            arguments.add(
+                    callFilter != null
+                            ? getUnfilteredArgument(call)
+                            : hasMeasure ? getArgument(call) : Expressions.TRUE);
+        }
+        List<Expression> measures = arguments.stream()
                 .filter(argument -> !argument.equals(Expressions.TRUE))
                 .distinct()
                 .toList();
@@ -133,7 +142,8 @@ final class RollupPlanner {
                                 .toList(),
                         splitter.getDeferredSteps(),
                         measures.stream().map(this::createRowExpression).toList(),
-                        arguments.stream().map(measures::indexOf).toList(), Map.copyOf(callFilters),
+                        arguments.stream().map(measures::indexOf).toList(),
+                        Map.copyOf(callFilters),
                         layout);
     }
 
@@ -204,16 +214,23 @@ final class RollupPlanner {
     /** If the FILTER of {@code call} tests one value of the row, adds that to {@code inputSymbols}, and returns the condition on it. */
     private @Nullable Expression tryDeferFilter(Plan.AggregateCall call, List<Symbol> inputSymbols) {
         RollupPlan.Filter filter = call.filter() == null ? null : compileFilter(getDefinition(call.filter()));
-        if (filter == null || filter.operand() == null) { return null; }
+        if (filter == null || filter.operand() == null) {
+            return null;
+        }
         Expression operand = filter.operand().expression();
         Symbol input = RollupPlan.createInputSymbol(call, operand.type());
         definitions.put(input, operand);
         inputSymbols.add(input);
-        return Expressions.replaceColumns(filter.test(), Map.of(RollupQuery.createValueSymbol(operand.type()), new Expression.Column(input)));
+        return Expressions.replaceColumns(
+                filter.test(), Map.of(RollupQuery.createValueSymbol(operand.type()), new Expression.Column(input)));
     }
 
     /** The argument of {@code count(*)} is TRUE. */
-    private Expression getUnfilteredArgument(Plan.AggregateCall call) { return call.arguments().isEmpty() ? Expressions.TRUE : getDefinition(call.arguments().getFirst()); }
+    private Expression getUnfilteredArgument(Plan.AggregateCall call) {
+        return call.arguments().isEmpty()
+                ? Expressions.TRUE
+                : getDefinition(call.arguments().getFirst());
+    }
 
     /** Returns the argument of {@code call}, which is NULL where its FILTER rejects the row. */
     private Expression getArgument(Plan.AggregateCall call) {

@@ -39,7 +39,8 @@ record RollupQuery(
         List<KeyTest> tests,
         List<RollupKey> inputKeys,
         List<RollupMeasure> measures,
-        List<RollupKey> keys, long signature) {
+        List<RollupKey> keys,
+        long signature) {
     /** Numbers the groups on their way through the deferred steps. No plan has a negative symbol id. */
     private static final Symbol ORDINAL = new Symbol(-1, SqlType.BIGINT);
 
@@ -72,10 +73,16 @@ record RollupQuery(
         }
     }
 
-    static RollupQuery createQuery(RollupPlan plan, List<KeyTest> tests, List<RollupKey> inputKeys, List<RollupMeasure> measures) {
-    List<RollupKey> keys = new ArrayList<>();
-    for (RollupKey key : Iterables.concat(Lists.transform(tests, test -> test.key), inputKeys)) { if (!keys.contains(key)) { keys.add(key); } }
-    return new RollupQuery(plan, tests, inputKeys, measures, keys, RollupColumn.computeSignature(keys, measures)); }
+    static RollupQuery createQuery(
+            RollupPlan plan, List<KeyTest> tests, List<RollupKey> inputKeys, List<RollupMeasure> measures) {
+        List<RollupKey> keys = new ArrayList<>();
+        for (RollupKey key : Iterables.concat(Lists.transform(tests, test -> test.key), inputKeys)) {
+            if (!keys.contains(key)) {
+                keys.add(key);
+            }
+        }
+        return new RollupQuery(plan, tests, inputKeys, measures, keys, RollupColumn.computeSignature(keys, measures));
+    }
 
     static Symbol createValueSymbol(SqlType type) {
         return new Symbol(0, type);
@@ -83,10 +90,10 @@ record RollupQuery(
 
     /** Returns whether {@code rollup} has the query's columns, and not many more groups than it needs. */
     boolean canUse(Rollup rollup) {
-        return rollup.mayContainColumns(signature) && rollup.getKeys().containsAll(keys)
+        return rollup.mayContainColumns(signature)
+                && rollup.getKeys().containsAll(keys)
                 && (rollup.getKeys().size() == keys.size()
-                        || (RollupDesigner.servesSubsets(rollup)
-                                && keys.containsAll(rollup.getRequiredKeys())))
+                        || (RollupDesigner.servesSubsets(rollup) && keys.containsAll(rollup.getRequiredKeys())))
                 && rollup.getMeasures().containsAll(measures)
                 && !rollup.hasFailed();
     }
@@ -166,20 +173,30 @@ record RollupQuery(
         for (int index = 0; index < sourceIds.length; index++) {
             sourceIds[index] = liveIds[(int) ordinals[index]];
         }
-        Rows result = Rows.combineColumns(Rows.of(groupingKeys, table.getKeys()), regroupSums(sums, sourceIds, targetIds, table.getGroupCount()));
-for (int index = 0; index < plan.layout().calls().size(); index++) {
+        Rows result = Rows.combineColumns(
+                Rows.of(groupingKeys, table.getKeys()), regroupSums(sums, sourceIds, targetIds, table.getGroupCount()));
+        for (int index = 0; index < plan.layout().calls().size(); index++) {
             Plan.AggregateCall call = plan.layout().calls().get(index);
             Expression filter = plan.callFilters().get(index);
-    ColumnVector column = null;
-    if (filter != null) {
-        IntArrayList matches = Evaluator.findMatches(filter, joined, execution);
-        column = regroupSums(sums, gatherIds(sourceIds, matches.elements(), matches.size()), gatherIds(targetIds, matches.elements(), matches.size()), table.getGroupCount()).getColumn(call.symbol());
-    } else if (!RollupMeasure.supportsCall(call)) { column = aggregateValues(
+            ColumnVector column = null;
+            if (filter != null) {
+                IntArrayList matches = Evaluator.findMatches(filter, joined, execution);
+                column = regroupSums(
+                                sums,
+                                gatherIds(sourceIds, matches.elements(), matches.size()),
+                                gatherIds(targetIds, matches.elements(), matches.size()),
+                                table.getGroupCount())
+                        .getColumn(call.symbol());
+            } else if (!RollupMeasure.supportsCall(call)) {
+                column = aggregateValues(
                         index,
                         joined.getColumn(RollupPlan.createArgumentSymbol(call)),
                         targetIds,
                         table.getGroupCount());
-                } if (column != null) { result = Rows.combineColumns(Rows.of(List.of(call.symbol()), new RowBatch(List.of(column), column.size())), result);
+            }
+            if (column != null) {
+                result = Rows.combineColumns(
+                        Rows.of(List.of(call.symbol()), new RowBatch(List.of(column), column.size())), result);
             }
         }
         return result;

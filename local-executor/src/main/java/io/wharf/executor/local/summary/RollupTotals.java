@@ -1,8 +1,6 @@
 package io.wharf.executor.local.summary;
 
 import com.google.common.base.Stopwatch;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -27,6 +25,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The totals of a table's rollups along one {@link ChangeLog}. A bulk write, whose difference is too large for a log, starts
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class RollupTotals {
     static final int MAX_WINDOWS_PER_ROLLUP = 16;
 
-private static final Logger LOGGER = LoggerFactory.getLogger(RollupTotals.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RollupTotals.class);
 
     /** A total that a query has used within this time is not replaced by that of another window. */
     private static final long MIN_IDLE_SECONDS = 30;
@@ -47,9 +47,9 @@ private static final Logger LOGGER = LoggerFactory.getLogger(RollupTotals.class)
     private static final int MOVES_PER_BUFFER = 2;
 
     /** Bounds the {@link RangeSums} for the totals that have not followed their windows. */
-private static final int MAX_FORKED_RANGE_COUNT = 32;
+    private static final int MAX_FORKED_RANGE_COUNT = 32;
 
-private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos();
 
     /** The groups of a window on a snapshot: the sum of {@code sums} and {@code slices}. */
     record WindowRows(Rollup rollup, GroupSums sums, List<EncodedRows.Slice> slices) {}
@@ -198,7 +198,8 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
         if (!isJump || canMove) {
             target.advanceTo(window);
         }
-        boolean repaysMove = total.recordQuery(EncodedRows.Slice.sumCosts(slices) + Math.abs(nodeCount), canMove, isJump);
+        boolean repaysMove =
+                total.recordQuery(EncodedRows.Slice.sumCosts(slices) + Math.abs(nodeCount), canMove, isJump);
         if (target.equals(total.getWindow()) ? !repaysMove : !hasCapacity(rollup)) {
             return new WindowRows(rollup, state.sums(), slices);
         }
@@ -291,7 +292,11 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
                 removeTotal(total);
             } else if (slide != null) {
                 // One total reads the rows of the slide for all.
-                boolean loads = (state.window().equals(slide.from()) || (source.hasTimeWindow() &&  !source.exceedsDelayMargin(state.window().measureDistance(slide.to())))) && loadedSlides.add(new SlidingWindow.Slide(state.window(), slide.to()));
+                boolean loads = (state.window().equals(slide.from())
+                                || (source.hasTimeWindow()
+                                        && !source.exceedsDelayMargin(
+                                                state.window().measureDistance(slide.to()))))
+                        && loadedSlides.add(new SlidingWindow.Slide(state.window(), slide.to()));
                 WindowTotal.State moved = tryMoveTotal(total, slide.to(), head, loads ? execution : null);
                 if (moved != null && total.getState().equals(state)) {
                     total.setState(moved);
@@ -374,7 +379,8 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
     }
 
     /** Returns the totals for the distant snapshot of {@code execution}. There are none if scans would cost less than the difference. */
-    RollupTotals forkTotals(Execution execution) { Stopwatch stopwatch = Stopwatch.createStarted();
+    RollupTotals forkTotals(Execution execution) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
         RollupTotals fork = new RollupTotals(source, encoders, maxBufferBytes, snapshot, detachExecution);
         ChangeLog.Version head = log.getHead();
@@ -385,8 +391,11 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
         for (WindowTotal total : listTotals()) {
             ValueRange range = ranges.computeIfAbsent(total.getWindow(), SlidingWindow::getRange);
             WindowTotal.State state = tryMoveTotal(total, range, head, null);
-            if (state != null && state.window().start() >= encoder.getMinValue()
-                && (state.window().equals(range) || distinctRanges.contains(state.window()) || distinctRanges.size() < MAX_FORKED_RANGE_COUNT)) {
+            if (state != null
+                    && state.window().start() >= encoder.getMinValue()
+                    && (state.window().equals(range)
+                            || distinctRanges.contains(state.window())
+                            || distinctRanges.size() < MAX_FORKED_RANGE_COUNT)) {
                 distinctRanges.add(state.window());
                 states.put(total, state);
             }
@@ -410,5 +419,12 @@ private static final long BOUNDARY_EXPIRY_NANOS = Duration.ofSeconds(4).toNanos(
                 fork.addTotal(total.forkTotal(
                         new WindowTotal.State(state.window(), fork.log.getHead().node(), sums, sums.countRows())));
             }
-        }); LOGGER.debug("Applied a difference of {} rows to {} totals in {}", RowSummarizer.countRows(difference.added()) + RowSummarizer.countRows(difference.removed()), states.size(), stopwatch); return fork; }
+        });
+        LOGGER.debug(
+                "Applied a difference of {} rows to {} totals in {}",
+                RowSummarizer.countRows(difference.added()) + RowSummarizer.countRows(difference.removed()),
+                states.size(),
+                stopwatch);
+        return fork;
+    }
 }

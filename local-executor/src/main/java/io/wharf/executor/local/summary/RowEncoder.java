@@ -104,9 +104,11 @@ final class RowEncoder {
         return new RowEncoder(source, List.of(), List.of(), minValue, sharedJoins);
     }
 
-    long estimateRowBytes() { return EncodedRows.estimateRowBytes(keys.size(), measures.size()); }
+    long estimateRowBytes() {
+        return EncodedRows.estimateRowBytes(keys.size(), measures.size());
+    }
 
-long getMinValue() {
+    long getMinValue() {
         return minValue;
     }
 

@@ -48,9 +48,9 @@ final class TableRollups {
     private static final int BACKGROUND_CREDIT_DIVISOR = 4;
 
     /** With more groups, FILTER clauses are part of the measures instead of keys. */
-private static final int MAX_CALL_FILTER_GROUP_COUNT = 16_384;
+    private static final int MAX_CALL_FILTER_GROUP_COUNT = 16_384;
 
-private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A branch, and the position of a snapshot in its log. */
     private record Location(RollupTotals totals, ChangeLog.Position position) {}
@@ -62,7 +62,8 @@ private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos()
     private final AtomicReference<RowEncoder> encoder;
     private final ReadAdmission buildAdmission = new ReadAdmission("the scans that build rollups");
     private final WorkLock buildLock = new WorkLock();
-    private final WorkLock forkLock = new WorkLock(); private final Object previewLock = new Object();
+    private final WorkLock forkLock = new WorkLock();
+    private final Object previewLock = new Object();
 
     /** The latest query of each demand that no rollup has had the columns for. The next scan for a new rollup serves all of them. */
     private final Map<RollupAdvisor.Demand, RollupQuery> missedQueries = new ConcurrentHashMap<>();
@@ -124,7 +125,8 @@ private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos()
                     definition -> advisor.getKey(definition, window, execution), advisor::getMeasure, execution);
             if (query != null
                     && query.keys().size() <= Rollup.MAX_KEY_COUNT
-                    && Rollup.estimateGroupCount(query.keys()) <= (plan.callFilters().isEmpty() ? Rollup.MAX_GROUP_COUNT : MAX_CALL_FILTER_GROUP_COUNT)) {
+                    && Rollup.estimateGroupCount(query.keys())
+                            <= (plan.callFilters().isEmpty() ? Rollup.MAX_GROUP_COUNT : MAX_CALL_FILTER_GROUP_COUNT)) {
                 return query;
             }
         }
@@ -148,9 +150,9 @@ private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos()
     /** Returns the rollups that can answer {@code query}, the smallest first. */
     private static List<Rollup> listRollups(RollupQuery query, RollupTotals totals) {
         List<Rollup> rollups = new ArrayList<>();
-        
+
         for (Rollup rollup : totals.getRollups()) {
-            if ( query.canUse(rollup)) {
+            if (query.canUse(rollup)) {
                 rollups.add(
                         !rollups.isEmpty()
                                         && rollup.getGroupCount()
@@ -416,11 +418,13 @@ private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos()
     }
 
     /** See {@link SummaryCache#prepareCommit}. */
-    void prepareCommit(DatabaseSnapshot preview) { // A later preview of the same write starts from the branch of the earlier one.
- synchronized (previewLock) {
-        RollupTotals closest = containsTable(preview) ? findClosestBranch(preview) : null;
-        if (closest != null && estimateDistance(closest, preview) > SummaryVersions.MAX_NEAR_ROW_COUNT) {
-            addBranch(closest.forkTotals(createExecution(preview))); }
+    void prepareCommit(
+            DatabaseSnapshot preview) { // A later preview of the same write starts from the branch of the earlier one.
+        synchronized (previewLock) {
+            RollupTotals closest = containsTable(preview) ? findClosestBranch(preview) : null;
+            if (closest != null && estimateDistance(closest, preview) > SummaryVersions.MAX_NEAR_ROW_COUNT) {
+                addBranch(closest.forkTotals(createExecution(preview)));
+            }
         }
     }
 
@@ -443,7 +447,9 @@ private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos()
         if (minNanos - cleanupNanos > CLEANUP_INTERVAL_NANOS && buildLock.tryAcquire() == null) {
             try {
                 cleanupNanos = minNanos;
-                replaceObsoleteKeys(); removeUnusedColumns(); } finally {
+                replaceObsoleteKeys();
+                removeUnusedColumns();
+            } finally {
                 buildLock.releaseLock();
             }
         }
@@ -451,13 +457,19 @@ private static final long MAX_UNDELAYED_NANOS = Duration.ofMillis(100).toNanos()
 
     /** Groups and codes are never removed, so a sliding key whose obsolete values have become expensive is replaced, with its rollups. */
     private void replaceObsoleteKeys() {
-        List<Rollup> rollups = branches.stream().flatMap(branch -> branch.getRollups().stream()).toList();
+        List<Rollup> rollups = branches.stream()
+                .flatMap(branch -> branch.getRollups().stream())
+                .toList();
         for (Rollup rollup : rollups) {
             for (RollupKey key : rollup.getRequiredKeys()) {
-                if (key.hasObsoleteValues() && rollup.getGroupCount() > Rollup.MAX_GROUP_COUNT / 2) { key.recordFailure(); }
+                if (key.hasObsoleteValues() && rollup.getGroupCount() > Rollup.MAX_GROUP_COUNT / 2) {
+                    key.recordFailure();
+                }
             }
         }
-        rollups.stream().filter(rollup -> Iterables.any(rollup.getRequiredKeys(), RollupColumn::hasFailed)).forEach(Rollup::recordFailure);
+        rollups.stream()
+                .filter(rollup -> Iterables.any(rollup.getRequiredKeys(), RollupColumn::hasFailed))
+                .forEach(Rollup::recordFailure);
     }
 
     private void removeUnusedColumns() {

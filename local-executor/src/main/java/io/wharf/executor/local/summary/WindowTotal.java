@@ -1,7 +1,7 @@
 package io.wharf.executor.local.summary;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -33,9 +33,9 @@ final class WindowTotal {
     private final SlidingWindow window;
     private final AtomicLong queryCost = new AtomicLong();
     /** The first query that is many rows from a state moves it at once. */
-private final AtomicBoolean hasJumpingQuery = new AtomicBoolean();
+    private final AtomicBoolean hasJumpingQuery = new AtomicBoolean();
 
-private volatile State state;
+    private volatile State state;
     private volatile long lastUseSeconds = SummaryCache.getClockSeconds();
     private volatile long idleRowCount;
     private volatile double maxDistance = Double.POSITIVE_INFINITY;
@@ -67,7 +67,9 @@ private volatile State state;
 
     /** Every state is valid, so it does not matter which of two concurrent calls wins. */
     void setState(State newState) {
-        state = newState; hasJumpingQuery.set(false); }
+        state = newState;
+        hasJumpingQuery.set(false);
+    }
 
     long getLastUseSeconds() {
         return lastUseSeconds;
@@ -82,7 +84,8 @@ private volatile State state;
         }
         long spentCost = queryCost.addAndGet(cost);
         return canMove
-                && (spentCost > MOVE_COST_FACTOR * cost + state.sums.getSizeBytes() / COPIED_BYTES_PER_ROW || (isJump && !hasJumpingQuery.getAndSet(true)))
+                && (spentCost > MOVE_COST_FACTOR * cost + state.sums.getSizeBytes() / COPIED_BYTES_PER_ROW
+                        || (isJump && !hasJumpingQuery.getAndSet(true)))
                 && queryCost.compareAndSet(spentCost, 0);
     }
 

@@ -77,21 +77,24 @@ class RollupCacheTest {
                         "SELECT avg(price) FROM facts WHERE status LIKE 'c%' AND NOT flag AND {time}",
                         "SELECT name, count(quantity) FROM facts LEFT JOIN customers c ON c.id < 3 AND name > status WHERE {time} GROUP BY 1",
                         "SELECT flag, sum(price), sum(price) FILTER (WHERE status = 'lost'), count(*) FILTER (WHERE status IS NULL) FROM facts WHERE {time} GROUP BY 1",
-    "SELECT DISTINCT flag FROM facts WHERE status IS NULL AND {time}")))
+                        "SELECT DISTINCT flag FROM facts WHERE status IS NULL AND {time}")))
                 .isZero();
         assertThat(fixture.getRollups().getSizeBytes() + fixture.getSummarySizeBytes())
                 .isEqualTo(sizeBytes);
     }
 
-    @Test void groupsByTheArgumentsOfDistinctCallsAndExtremes() {
-    List<String> statements = List.of("SELECT flag, count(DISTINCT status), max(status), sum(price) FROM facts WHERE {time} GROUP BY 1",
-    "SELECT count(DISTINCT flag), min(status), count(*) FILTER (WHERE flag) FROM facts WHERE status LIKE '%none' AND {time}");
-    statements.forEach(statement -> fixture.repeatQuery(formatQuery(statement)));
-    database.deleteFacts(2000, 2050);
-    assertThat(checkRollupAnswers(statements)).isEqualTo(50);
+    @Test
+    void groupsByTheArgumentsOfDistinctCallsAndExtremes() {
+        List<String> statements = List.of(
+                "SELECT flag, count(DISTINCT status), max(status), sum(price) FROM facts WHERE {time} GROUP BY 1",
+                "SELECT count(DISTINCT flag), min(status), count(*) FILTER (WHERE flag) FROM facts WHERE status LIKE '%none' AND {time}");
+        statements.forEach(statement -> fixture.repeatQuery(formatQuery(statement)));
+        database.deleteFacts(2000, 2050);
+        assertThat(checkRollupAnswers(statements)).isEqualTo(50);
     }
 
-    @Test void followsBulkWritesWithAndWithoutAPreview() {
+    @Test
+    void followsBulkWritesWithAndWithoutAPreview() {
         DatabaseSnapshot before = database.getSnapshot();
         List<String> statements = List.of(STATEMENTS.getFirst(), STATEMENTS.getLast());
         database.insertFacts(70_000);

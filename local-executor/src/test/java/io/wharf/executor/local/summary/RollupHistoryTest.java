@@ -54,7 +54,8 @@ class RollupHistoryTest {
             "sum(100 / quantity) FILTER (WHERE quantity > 0)",
             "sum(CASE WHEN status = 'open' THEN price ELSE 0 END)",
             "sum(c.tier * quantity)",
-            "count(DISTINCT status)", "avg(price) FILTER (WHERE status <> 'open'), count(*) FILTER (WHERE c.tier IS NULL)",
+            "count(DISTINCT status)",
+            "avg(price) FILTER (WHERE status <> 'open'), count(*) FILTER (WHERE c.tier IS NULL)",
             "sum(DISTINCT quantity % 5) FILTER (WHERE flag)",
             "max(status), min(c.tier), bool_or(price > 10)");
 
