@@ -74,6 +74,10 @@ final class LocalQuery implements PhysicalPlan {
                     () -> Execution.runWithinMemoryBudget(
                             () -> RowStream.of(List.of(root.execute(execution).getColumns(outputs)))));
         } catch (FallbackException e) {
+            // A column that was evicted during the run may find no space again. The next run reads its pages instead.
+            if (retriesAfterEviction && !e.isCostLimit() && columns.getUnmapCount() != unmapCount) {
+                return tryExecute(context, false, observer);
+            }
             LOGGER.debug("The general executor runs the query: {}", e.getMessage());
         } catch (IllegalStateException | CompletionException e) {
             columns.recoverFromEviction(e, unmapCount);

@@ -52,7 +52,8 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
     public RpcEnvironment(Map<Integer, InetSocketAddress> nodeAddresses, RpcTransport transport) {
         configuredAddresses = Map.copyOf(nodeAddresses);
         voteTransport = transport.createLowLatencySibling("store-client", 1);
-        bulkTransport = transport.createSibling("store-client-bulk", 2);
+        bulkTransport = transport.createSibling(
+                "store-client-bulk", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4));
         nodeAddresses.forEach((node, address) -> connectionsByNode.put(node, createConnections(address)));
     }
 

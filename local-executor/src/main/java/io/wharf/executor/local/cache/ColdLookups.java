@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryPool;
@@ -33,6 +34,8 @@ final class ColdLookups {
     /** A lookup of more pages decodes its files in parallel. */
     private static final int MAX_SERIAL_PAGE_COUNT = 2048;
 
+    private static final int FILES_PER_DECODER = 12;
+
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
 
     /** The row readers allocate outside the budget of the query. */
@@ -61,12 +64,14 @@ final class ColdLookups {
         cancellation.throwIfCancelled();
         long pageCount = 0;
         long startedBytes = 0;
+        int coldFileCount = 0;
         boolean canStartReads = true;
         for (TableCache.SegmentRows rows : found) {
             if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
                 long filePageCount =
                         estimatePageCount(file, demand, rows.positions().size());
                 pageCount += filePageCount;
+                coldFileCount++;
                 startedBytes +=
                         Math.min(DataFileCache.MAX_STARTED_READ_BYTES, filePageCount * ObjectTrailer.BLOCK_BYTES);
                 canStartReads &= file.getFile().isPaged() && !file.getFile().isPartial();
@@ -75,17 +80,29 @@ final class ColdLookups {
         if (!canStartReads || pageCount > MAX_SERIAL_PAGE_COUNT) {
             return readInParallel(found, demand, cancellation);
         }
-        return cancellation.runWithCancellableWaits(getSerialRead(found, demand, startedBytes));
+        long reservedBytes = startedBytes;
+        boolean decodesInParallel = coldFileCount > 2 * FILES_PER_DECODER;
+        return cancellation.runWithCancellableWaits(() -> STARTED_READS.runTask(reservedBytes, () -> {
+            // All fetches start before the first wait.
+            List<Supplier<TableCache.SegmentRows>> reads =
+                    found.stream().map(rows -> startRead(rows, demand)).toList();
+            return decodesInParallel ? finishInParallel(reads, cancellation) : finishReads(reads);
+        }));
     }
 
-    /** All fetches start before the first wait. */
-    private Supplier<List<TableCache.SegmentRows>> getSerialRead(
-            List<TableCache.SegmentRows> found, ColumnDemand demand, long startedBytes) {
-        return () -> STARTED_READS.runTask(
-                startedBytes,
-                () -> found.stream().map(rows -> startRead(rows, demand)).toList().stream()
-                        .map(Supplier::get)
-                        .toList());
+    private static List<TableCache.SegmentRows> finishReads(List<Supplier<TableCache.SegmentRows>> reads) {
+        return reads.stream().map(Supplier::get).toList();
+    }
+
+    private List<TableCache.SegmentRows> finishInParallel(
+            List<Supplier<TableCache.SegmentRows>> reads, Cancellation cancellation) {
+        List<CompletableFuture<List<TableCache.SegmentRows>>> tasks = Lists.partition(reads, FILES_PER_DECODER).stream()
+                .map(part -> CompletableFuture.supplyAsync(
+                        Cancellation.propagateCancellation(() -> finishReads(part)),
+                        cache.getPools().getRowReaders()))
+                .toList();
+        LoaderPools.awaitTasks(tasks, cancellation);
+        return tasks.stream().flatMap(task -> task.resultNow().stream()).toList();
     }
 
     private List<TableCache.SegmentRows> readInParallel(
