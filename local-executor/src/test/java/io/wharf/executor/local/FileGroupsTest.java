@@ -1,5 +1,9 @@
 package io.wharf.executor.local;
 
+import io.wharf.sql.plan.Plan;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.Cancellation;
@@ -30,7 +34,7 @@ class FileGroupsTest {
 
     /** The index of {@code customer} is exact, and that of {@code created} has hash buckets. */
     private static final List<String> QUERIES = List.of(
-            "SELECT status, count(*), sum(price), sum(weight), sum(amount), max(customer) FROM facts WHERE customer = $1 AND "
+            "SELECT status, count(*), sum(price), sum(weight), sum(amount), max(customer), min(shipped), bool_and(flag) FROM facts WHERE customer = $1 AND "
                     + WINDOW + " GROUP BY 1",
             "SELECT id, price, status FROM facts WHERE customer = $1 AND quantity < 50 AND id < $2 ORDER BY price DESC, id LIMIT 10",
             "SELECT count(*), max(note) FROM facts WHERE customer = $1 AND " + WINDOW,
@@ -39,7 +43,7 @@ class FileGroupsTest {
     private final Random random = new Random(1);
 
     @Test
-    void agreesWithGeneralExecutorUnderRandomChanges(@TempDir Path directory) {
+    void agreesWithGeneralExecutorUnderRandomChanges(@TempDir Path directory) throws IOException, InterruptedException {
         try (MutatingDatabase database = new MutatingDatabase(directory, 1);
                 GeneralExecutor general = new GeneralExecutor(
                         database.getFileCache(), GeneralExecutorSettings.createDefault(directory.resolve("general")));
@@ -87,6 +91,22 @@ class FileGroupsTest {
                     }
                 }
             }
+QueryGenerator generator = new QueryGenerator(1);
+for (int count = 0; count < Integer.getInteger("wharf.roundCount", 6); ) {
+QueryGenerator.Query query = generator.generateQuery();
+if (query.sql().contains("customer = ")) {
+count++;
+Plan plan = TestQueries.bindQuery(query, first);
+assertThat(runQuery(new PhysicalPlanner(local).prepareQuery(plan), query.parameters(), first)).as("%s", query).isEqualTo(runQuery(general.prepareQuery(plan), query.parameters(), first));
+}
+}
+// The cache checks its files once a second, and then closes the groups.
+MoreFiles.deleteDirectoryContents(directory.resolve("columns"), RecursiveDeleteOption.ALLOW_INSECURE);
+Thread.sleep(1100);
+List<Object> parameters = List.of(100L, 0L);
+for (int run = 0; run < 2; run++) {
+assertThat(runQuery(prepared.getFirst(), parameters, first)).isEqualTo(runQuery(prepareQuery(general, QUERIES.getFirst(), first), parameters, first));
+}
         }
     }
 

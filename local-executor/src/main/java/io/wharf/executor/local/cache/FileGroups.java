@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.executor.local.column.KeySet;
 import com.google.common.collect.Lists;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
@@ -40,7 +41,10 @@ public final class FileGroups {
     /** One visit to a file costs as much as copying this many values. */
     private static final int VALUES_PER_VISIT = 128;
 
-    private static final long EXPIRY_SECONDS = 60;
+    private static final int MIN_VISITS_PER_TASK = 1024;
+private static final int MAX_BUILDS_PER_TASK = 4;
+
+private static final long EXPIRY_SECONDS = 60;
 
     /** A group whose files are all in a snapshot, as {@code segments}. */
     record Version(FileGroup group, List<Segment> segments, DeletionMask deletions) {}
@@ -56,7 +60,7 @@ public final class FileGroups {
     private final Map<String, Member> membersByObjectKey = new ConcurrentHashMap<>();
     private final AtomicLong visitCount = new AtomicLong();
     private final AtomicBoolean building = new AtomicBoolean();
-    private volatile long requiredVisitCount;
+    private volatile long requiredVisitCount = MIN_VISITS_PER_TASK;
     private volatile @Nullable Partition lastPartition;
 
     FileGroups(ColumnCache cache, ColumnDefinition keyColumn, Function<DataFile, FileStructures> getStructures) {
@@ -100,19 +104,19 @@ public final class FileGroups {
         return new Partition(table, groups, otherSegments);
     }
 
-    /** Records a scan that visits each of {@code readers} for {@code uses}. */
-    public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses) {
+    /** Records a scan that visits each of {@code readers} for {@code uses} of the rows with {@code key}. */
+public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses, long key) {
         if (visitCount.addAndGet(readers.size()) >= requiredVisitCount
                 && !building.get()
                 && !building.getAndSet(true)) {
             cache.getPools().getBackgroundLoaders().execute(() -> {
                 try {
-                    buildGroups(readers, uses);
+                    buildGroups(readers, uses, KeySet.of(keyColumn.type(), key));
                 } catch (RuntimeException failure) {
                     // Such as an eviction. Scans continue with single files.
                     LOGGER.debug("Cannot group files by column {}: {}", keyColumn.name(), failure.toString());
-                } finally {
-                    visitCount.set(0);
+                visitCount.set(0);
+} finally {
                     lastPartition = null;
                     building.set(false);
                 }
@@ -120,7 +124,7 @@ public final class FileGroups {
         }
     }
 
-    private void buildGroups(List<SegmentReader> readers, List<ColumnUse> uses) {
+    private void buildGroups(List<SegmentReader> readers, List<ColumnUse> uses, KeySet key) {
         List<ColumnDefinition> columns = ColdLookups.listColumns(uses);
         List<DataFile> files = new ArrayList<>();
         for (SegmentReader reader : readers) {
@@ -131,10 +135,12 @@ public final class FileGroups {
             }
         }
         long valueCount = (long) MAX_FILE_COUNT * findMaxRowCount(files) * columns.size();
-        long groupCost = Math.max(MAX_SEGMENT_COUNT, valueCount / VALUES_PER_VISIT);
-        requiredVisitCount = groupCost;
+        long groupCost = valueCount / VALUES_PER_VISIT;
+if (files.size() >= MIN_FILE_COUNT) {
+visitCount.accumulateAndGet(MAX_BUILDS_PER_TASK * groupCost, Math::min);
+}
         BooleanSupplier admitBuild =
-                () -> cache.hasFreeDiskCapacity(2 * Long.BYTES * valueCount) && visitCount.addAndGet(-groupCost) >= 0;
+                () -> cache.hasFreeDiskCapacity(2 * Long.BYTES * valueCount) && visitCount.get() >= groupCost && visitCount.addAndGet(-groupCost) >= 0;
         Set<FileGroup> incomplete = new LinkedHashSet<>();
         List<DataFile> ungrouped = new ArrayList<>();
         for (DataFile file : files) {
@@ -145,7 +151,10 @@ public final class FileGroups {
                             && source.getColumn(column).getValues(file).hasNarrowValues())) {
                 continue;
             }
-            if (member == null) {
+            if (source.getColumn(keyColumn).getIndex(file).findPositions(key, 0).size() > GroupSearch.MAX_CANDIDATES_PER_FILE) {
+continue;
+}
+if (member == null) {
                 ungrouped.add(file);
             } else if (!member.group.hasTriedColumns(columns)) {
                 incomplete.add(member.group);
@@ -162,6 +171,8 @@ public final class FileGroups {
                 addGroup(members.stream().map(getStructures).toList(), columns);
             }
         }
+// This scan may have had few files or a frequent key, so the unspent visits remain for a later one.
+requiredVisitCount = visitCount.get() + Math.max(MIN_VISITS_PER_TASK, groupCost / MAX_FILE_COUNT);
     }
 
     private static int findMaxRowCount(List<DataFile> files) {

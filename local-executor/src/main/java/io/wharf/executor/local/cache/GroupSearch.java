@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One scan's search for the rows of one key in the {@link FileGroup}s of a snapshot. One thread uses it. */
 public final class GroupSearch {
     /** For a key with more rows, the visits to the files are a small part of the scan, and a summary may replace it. */
-    private static final int MAX_CANDIDATES_PER_FILE = 512;
+    static final int MAX_CANDIDATES_PER_FILE = 512;
 
     private record RangeTest(ColumnDefinition column, long minimum, long maximum) {}
 
@@ -41,7 +41,7 @@ public final class GroupSearch {
     GroupSearch(FileGroups.Partition partition, ColumnDefinition keyColumn, long key) {
         this.partition = partition;
         this.key = key;
-        this.keys = new KeySet(new LongVector(keyColumn.type(), 1, null, new long[] {key}));
+        this.keys = KeySet.of(keyColumn.type(), key);
         this.remainingSegments = new ArrayList<>(partition.otherSegments());
     }
 
@@ -57,15 +57,23 @@ public final class GroupSearch {
     public TableCache.@Nullable SegmentRows readRows(List<ColumnUse> uses, int maxRowCount) {
         List<ColumnDefinition> columns = ColdLookups.listColumns(uses);
         Prefetcher prefetcher = new Prefetcher();
-        partition.groups().forEach(version -> version.group().getIndex().prefetchBucket(keys, 0, prefetcher));
-        prefetcher.loadAddresses();
         long clockSeconds = ColumnCache.getClockSeconds();
-        for (FileGroups.Version version : partition.groups()) {
+List<FileGroups.Version> openGroups = new ArrayList<>(partition.groups().size());
+for (FileGroups.Version version : partition.groups()) {
+if (version.group().recordUse(clockSeconds)) {
+openGroups.add(version);
+version.group().getIndex().prefetchBucket(keys, 0, prefetcher);
+} else {
+remainingSegments.addAll(version.segments());
+}
+}
+prefetcher.loadAddresses();
+for (FileGroups.Version version : openGroups) {
             if (isOutsideRanges(version.group())) {
                 continue;
             }
             if (hasColumns(version.group(), columns)
-                    && version.group().recordUse(clockSeconds)
+                    
                     && trySearchGroup(version, maxRowCount - matchCount)) {
                 searchedRowCount += version.group().getRowCount();
             } else {

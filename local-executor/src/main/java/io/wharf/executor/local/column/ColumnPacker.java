@@ -14,7 +14,7 @@ public abstract class ColumnPacker implements ColumnConsumer {
     /** {@code zoneMap} is empty unless the column is LONG. */
     public record Result(StoredColumn values, ZoneMap zoneMap) {}
 
-    private static final int CHUNK_ROW_COUNT = 4096;
+    
 
     private final SqlType type;
     private final BitSet nullFlags = new BitSet();
@@ -42,11 +42,9 @@ public abstract class ColumnPacker implements ColumnConsumer {
     public static Result concatenateColumns(List<StoredColumn> parts) {
         ColumnSource source = packer -> {
             for (StoredColumn part : parts) {
-                for (int start = 0; start < part.size(); start += CHUNK_ROW_COUNT) {
-                    if (!packer.addValues(part.readRange(start, Math.min(part.size(), start + CHUNK_ROW_COUNT)))) {
-                        return false;
-                    }
-                }
+                if (!part.streamValues(packer)) {
+return false;
+}
             }
             return true;
         };

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.vector.Vectors;
@@ -20,7 +21,12 @@ public final class KeySet {
         Arrays.setAll(hashes, index -> Vectors.hashValue(values, index));
     }
 
-    private static ColumnVector removeNulls(ColumnVector keys) {
+    /** Returns the set of one {@code slot} value of the LONG {@code type}. */
+public static KeySet of(SqlType type, long slot) {
+return new KeySet(new LongVector(type, 1, null, new long[] {slot}));
+}
+
+private static ColumnVector removeNulls(ColumnVector keys) {
         int[] indexes = IntStream.range(0, keys.size())
                 .filter(index -> !keys.isNull(index))
                 .toArray();

@@ -1,5 +1,9 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.data.VectorKind;
+import io.wharf.data.vector.LongVector;
+import java.util.function.BiPredicate;
+import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
@@ -13,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one column of one segment, with random access by position. */
 public abstract sealed class StoredColumn permits VectorColumn, PackedColumn, IndexOrderView {
-    private final SqlType type;
+    private static final int CHUNK_ROW_COUNT = 4096;
+
+private final SqlType type;
     private final int size;
 
     StoredColumn(SqlType type, int size) {
@@ -92,9 +98,23 @@ public abstract sealed class StoredColumn permits VectorColumn, PackedColumn, In
         return readValues(Indexes.createRange(start, end), end - start);
     }
 
-    /** Returns the values at the first {@code count} of {@code positions}. */
+    /** Passes all values to {@code consumer}, and returns false if it rejects some. */
+boolean streamValues(ColumnConsumer consumer) {
+return streamChunks((start, end) -> consumer.addValues(readRange(start, end)));
+}
+
+final boolean streamChunks(BiPredicate<Integer, Integer> acceptRange) {
+return IntStream.iterate(0, start -> start < size, start -> start + CHUNK_ROW_COUNT).allMatch(start -> acceptRange.test(start, Math.min(size, start + CHUNK_ROW_COUNT)));
+}
+
+/** Returns the values at the first {@code count} of {@code positions}. */
     public final ColumnVector readValues(int[] positions, int count) {
-        VectorBuilder builder = new VectorBuilder(type, count);
+        if (type.getVectorKind() == VectorKind.LONG && !hasNulls()) {
+long[] slots = new long[count];
+gatherSlots(positions, 0, count, slots);
+return new LongVector(type, count, null, slots);
+}
+VectorBuilder builder = new VectorBuilder(type, count);
         appendValues(builder, positions, 0, count);
         return builder.build();
     }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
@@ -132,8 +133,7 @@ public final class JoinStep implements Step {
 
     private RowPairs findPairs(Rows left, Execution execution) {
         GroupTable keys = new GroupTable(keyTypes);
-        int[] leftGroups =
-                keys.addGroups(Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes));
+        int[] leftGroups = keys.addGroups(EncodedBatch.encodeNarrowKeys(Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes)));
         Rows rightRows = readRight(keys, execution);
         Buckets rightByGroup = groupRight(keys, Evaluator.evaluateVectors(rightKeys, rightRows, execution));
         long pairCount = 0;

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.executor.local.vector.Encoding;
@@ -27,7 +28,7 @@ public final class DictionaryEvaluation {
     /** Returns null if the expression has another form, or the values seldom repeat. */
     static @Nullable ColumnVector tryEvaluate(Expression expression, Rows rows, Execution execution) {
         int rowCount = rows.getRowCount();
-        Symbol symbol = rowCount < Rows.MIN_ENCODED_ROW_COUNT || expression instanceof Expression.Column
+        Symbol symbol = rowCount < EncodedBatch.MIN_ENCODED_ROW_COUNT || expression instanceof Expression.Column
                 ? null
                 : findSoleColumn(expression);
         long[] ids = symbol == null ? null : rows.findValueIds(symbol);

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows whose columns are computed on first use, so that a row that is filtered out or a column that is not read costs nothing. */
 public abstract class Rows {
-    /** Fewer rows do not repay their encoding. */
-    static final int MIN_ENCODED_ROW_COUNT = 32;
+    
 
     private static final int MAX_ARRAY_MAP_SIZE = 24;
 
@@ -130,7 +129,7 @@ public abstract class Rows {
 
     /** Returns the same values as {@link #getColumns}, and computes a repeated one only once. */
     public final EncodedBatch encodeColumns(List<Symbol> symbols) {
-        if (symbols.isEmpty() || rowCount < MIN_ENCODED_ROW_COUNT) {
+        if (symbols.isEmpty() || rowCount < EncodedBatch.MIN_ENCODED_ROW_COUNT) {
             return new EncodedBatch(getColumns(symbols), null);
         }
         long[] ids = Objects.requireNonNull(findValueIds(symbols.getFirst()));

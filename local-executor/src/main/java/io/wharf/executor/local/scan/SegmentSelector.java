@@ -130,7 +130,7 @@ record SegmentSelector(
         }
         List<SegmentReader> readers = openSegments(
                 search == null ? table.selectSegments(bindFileTest()) : pruneSegments(search.getRemainingSegments()));
-        groups.recordVisits(readers, valueUses);
+        groups.recordVisits(readers, valueUses, key.minimum());
         BoundScan scan = scanReaders(readers, uses, probes, probes, List.of(), null);
         return search == null || rows == null
                 ? scan

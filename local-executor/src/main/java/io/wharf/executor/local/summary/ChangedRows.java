@@ -51,7 +51,7 @@ final class ChangedRows {
 
     private static void retainCandidates(SegmentRows rows, ColumnRange equality) {
         IntArrayList positions = rows.positions();
-        KeySet key = new KeySet(new LongVector(equality.column().type(), 1, null, new long[] {equality.minimum()}));
+        KeySet key = KeySet.of(equality.column().type(), equality.minimum());
         Positions indexed = rows.reader().findCandidates(equality.column(), key, Integer.MAX_VALUE);
         Positions candidates =
                 indexed == null ? null : indexed.selectRange(positions.getInt(0), positions.topInt() + 1);

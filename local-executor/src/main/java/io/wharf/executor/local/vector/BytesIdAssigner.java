@@ -36,7 +36,7 @@ final class BytesIdAssigner {
         long first = isShort ? readWord(array, offset, length) : Vectors.hashBytes(bytes, position);
         long second = isShort ? readWord(array, offset + Long.BYTES, length - Long.BYTES) : 0;
         long lengthTag = (isShort ? 1 : -1) * (bytes.isNull(position) ? 1 : length + 2L);
-        int firstSlot = ENTRY_SIZE * (Vectors.hashLong(first + 31 * second) & (cacheSize - 2));
+        int firstSlot = ENTRY_SIZE * ((int) HashCommon.murmurHash3(first + 31 * second) & (cacheSize - 2));
         int slot = cache[firstSlot + 2] == 0 || hasEntry(firstSlot, first, second, lengthTag)
                 ? firstSlot
                 : firstSlot + ENTRY_SIZE;
