@@ -69,6 +69,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [The local executor](local-executor.md)
 - [Vectorizing the local executor](vectorization.md)
 - [The cost of a dashboard query](dashboard-queries.md)
+- [Reading one key from many files](file-groups.md)
 - [Driving joins from their selective side](selective-joins.md)
 - [Queries that the fast paths had not seen](unseen-queries.md)
 - [Windows whose cost does not grow with their rows](window-summaries.md)

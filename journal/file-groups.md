@@ -3,7 +3,7 @@
 ## Problem
 
 At 20x, a dashboards node of 8 cores has 200 µs for each query and its 25 ingested rows. These are the shares of its CPU samples at 2d38bc9f,
-one run each on 6 cores of an overloaded machine, where neither load reached its rate:
+one run each on 6 cores of an overloaded machine, on which the baseline reached under half of its query rate and the realistic run gave no report:
 
 | Work | Realistic, 5x offered | Baseline, 10x offered |
 |---|---|---|

@@ -1,11 +1,9 @@
 package io.wharf.executor.local;
 
-import io.wharf.sql.plan.Plan;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.MoreFiles;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.wharf.common.Cancellation;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
@@ -17,7 +15,9 @@ import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.FileGroups;
 import io.wharf.executor.local.cache.GroupSearch;
 import io.wharf.executor.planner.PhysicalPlanner;
+import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -91,22 +91,25 @@ class FileGroupsTest {
                     }
                 }
             }
-QueryGenerator generator = new QueryGenerator(1);
-for (int count = 0; count < Integer.getInteger("wharf.roundCount", 6); ) {
-QueryGenerator.Query query = generator.generateQuery();
-if (query.sql().contains("customer = ")) {
-count++;
-Plan plan = TestQueries.bindQuery(query, first);
-assertThat(runQuery(new PhysicalPlanner(local).prepareQuery(plan), query.parameters(), first)).as("%s", query).isEqualTo(runQuery(general.prepareQuery(plan), query.parameters(), first));
-}
-}
-// The cache checks its files once a second, and then closes the groups.
-MoreFiles.deleteDirectoryContents(directory.resolve("columns"), RecursiveDeleteOption.ALLOW_INSECURE);
-Thread.sleep(1100);
-List<Object> parameters = List.of(100L, 0L);
-for (int run = 0; run < 2; run++) {
-assertThat(runQuery(prepared.getFirst(), parameters, first)).isEqualTo(runQuery(prepareQuery(general, QUERIES.getFirst(), first), parameters, first));
-}
+            QueryGenerator generator = new QueryGenerator(1);
+            for (int count = 0; count < Integer.getInteger("wharf.roundCount", 6); ) {
+                QueryGenerator.Query query = generator.generateQuery();
+                if (query.sql().contains("customer = ")) {
+                    count++;
+                    Plan plan = TestQueries.bindQuery(query, first);
+                    assertThat(runQuery(new PhysicalPlanner(local).prepareQuery(plan), query.parameters(), first))
+                            .as("%s", query)
+                            .isEqualTo(runQuery(general.prepareQuery(plan), query.parameters(), first));
+                }
+            }
+            // The cache checks its files once a second, and then closes the groups.
+            MoreFiles.deleteDirectoryContents(directory.resolve("columns"), RecursiveDeleteOption.ALLOW_INSECURE);
+            Thread.sleep(1100);
+            List<Object> parameters = List.of(100L, 0L);
+            for (int run = 0; run < 2; run++) {
+                assertThat(runQuery(prepared.getFirst(), parameters, first))
+                        .isEqualTo(runQuery(prepareQuery(general, QUERIES.getFirst(), first), parameters, first));
+            }
         }
     }
 

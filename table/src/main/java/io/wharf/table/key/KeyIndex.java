@@ -25,9 +25,9 @@ public final class KeyIndex {
     private final int @Nullable [] filePositions;
 
     /** Null until {@link #hasDenseCodes} has computed it. Racing threads store the same value. */
-private @Nullable Boolean denseCodes;
+    private @Nullable Boolean denseCodes;
 
-/**
+    /**
      * Reads {@code content}, typically a memory-mapped file, in place. If it ends with the Bloom filter, the index serves
      * only as the argument of {@link ProbeKeys#visitCodes}.
      */
@@ -92,7 +92,10 @@ private @Nullable Boolean denseCodes;
     void visitCandidates(KeyLookup lookup, int fromRank, int toRank, IntConsumer consumer) {
         for (int wordIndex = fromRank / Long.SIZE; wordIndex * Long.SIZE < toRank; wordIndex++) {
             long pendingBits = lookup.getPendingBits(wordIndex, fromRank, toRank);
-long candidates = Boolean.TRUE.equals(denseCodes) ? pendingBits : lookup.probeFilter(buffer::getLong, KeyIndexLayout.HEADER_BYTES, bloomBlockCount, wordIndex, pendingBits);
+            long candidates = Boolean.TRUE.equals(denseCodes)
+                    ? pendingBits
+                    : lookup.probeFilter(
+                            buffer::getLong, KeyIndexLayout.HEADER_BYTES, bloomBlockCount, wordIndex, pendingBits);
             for (; candidates != 0; candidates &= candidates - 1) {
                 consumer.accept(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(candidates));
             }
@@ -204,7 +207,11 @@ long candidates = Boolean.TRUE.equals(denseCodes) ? pendingBits : lookup.probeFi
     private int findPosition(KeyBatch keys, int keyIndex, IntPredicate isDeleted) {
         long code = keys.getCodes()[keyIndex];
         BytesVector strings = keys.getStrings();
-        for (int entry = hasDenseCodes() ? findFirstDenseEntry(code) : findFirstEntry(code); entry < size() && getCode(entry) == code; entry++) { int position = getPosition(entry); if (!isDeleted.test(position) && (strings == null || hasString(position, strings, keyIndex))) {
+        for (int entry = hasDenseCodes() ? findFirstDenseEntry(code) : findFirstEntry(code);
+                entry < size() && getCode(entry) == code;
+                entry++) {
+            int position = getPosition(entry);
+            if (!isDeleted.test(position) && (strings == null || hasString(position, strings, keyIndex))) {
                 return position;
             }
         }
@@ -212,22 +219,24 @@ long candidates = Boolean.TRUE.equals(denseCodes) ? pendingBits : lookup.probeFi
     }
 
     /** Returns whether there are as many entries as codes in their range, so that the Bloom filter would exclude few. */
-private boolean hasDenseCodes() {
-Boolean dense = denseCodes;
-if (dense == null) {
-dense = size() > 0 && getCode(size() - 1) - layout.minimumCode() == size() - 1;
-denseCodes = dense;
-}
-return dense;
-}
+    private boolean hasDenseCodes() {
+        Boolean dense = denseCodes;
+        if (dense == null) {
+            dense = size() > 0 && getCode(size() - 1) - layout.minimumCode() == size() - 1;
+            denseCodes = dense;
+        }
+        return dense;
+    }
 
-/** Like {@link #findFirstEntry}, without a search unless a code repeats. */
-private int findFirstDenseEntry(long code) {
-long entry = code - layout.minimumCode();
-return entry > 0 && entry < size() && getCode((int) entry) == code && getCode((int) entry - 1) < code ? (int) entry : findFirstEntry(code);
-}
+    /** Like {@link #findFirstEntry}, without a search unless a code repeats. */
+    private int findFirstDenseEntry(long code) {
+        long entry = code - layout.minimumCode();
+        return entry > 0 && entry < size() && getCode((int) entry) == code && getCode((int) entry - 1) < code
+                ? (int) entry
+                : findFirstEntry(code);
+    }
 
-private boolean hasString(int position, BytesVector strings, int index) {
+    private boolean hasString(int position, BytesVector strings, int index) {
         return sliceString(position)
                 .equals(ByteBuffer.wrap(strings.getBytes(), strings.getOffsets()[index], strings.getLength(index)));
     }

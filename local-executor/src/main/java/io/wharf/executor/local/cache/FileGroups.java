@@ -1,9 +1,9 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.executor.local.column.KeySet;
 import com.google.common.collect.Lists;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.executor.local.column.KeySet;
 import io.wharf.table.DataFile;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.RowIdSpace;
@@ -42,9 +42,9 @@ public final class FileGroups {
     private static final int VALUES_PER_VISIT = 128;
 
     private static final int MIN_VISITS_PER_TASK = 1024;
-private static final int MAX_BUILDS_PER_TASK = 4;
+    private static final int MAX_BUILDS_PER_TASK = 4;
 
-private static final long EXPIRY_SECONDS = 60;
+    private static final long EXPIRY_SECONDS = 60;
 
     /** A group whose files are all in a snapshot, as {@code segments}. */
     record Version(FileGroup group, List<Segment> segments, DeletionMask deletions) {}
@@ -105,7 +105,7 @@ private static final long EXPIRY_SECONDS = 60;
     }
 
     /** Records a scan that visits each of {@code readers} for {@code uses} of the rows with {@code key}. */
-public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses, long key) {
+    public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses, long key) {
         if (visitCount.addAndGet(readers.size()) >= requiredVisitCount
                 && !building.get()
                 && !building.getAndSet(true)) {
@@ -115,8 +115,8 @@ public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses, long
                 } catch (RuntimeException failure) {
                     // Such as an eviction. Scans continue with single files.
                     LOGGER.debug("Cannot group files by column {}: {}", keyColumn.name(), failure.toString());
-                visitCount.set(0);
-} finally {
+                    visitCount.set(0);
+                } finally {
                     lastPartition = null;
                     building.set(false);
                 }
@@ -136,11 +136,12 @@ public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses, long
         }
         long valueCount = (long) MAX_FILE_COUNT * findMaxRowCount(files) * columns.size();
         long groupCost = valueCount / VALUES_PER_VISIT;
-if (files.size() >= MIN_FILE_COUNT) {
-visitCount.accumulateAndGet(MAX_BUILDS_PER_TASK * groupCost, Math::min);
-}
-        BooleanSupplier admitBuild =
-                () -> cache.hasFreeDiskCapacity(2 * Long.BYTES * valueCount) && visitCount.get() >= groupCost && visitCount.addAndGet(-groupCost) >= 0;
+        if (files.size() >= MIN_FILE_COUNT) {
+            visitCount.accumulateAndGet(MAX_BUILDS_PER_TASK * groupCost, Math::min);
+        }
+        BooleanSupplier admitBuild = () -> cache.hasFreeDiskCapacity(2 * Long.BYTES * valueCount)
+                && visitCount.get() >= groupCost
+                && visitCount.addAndGet(-groupCost) >= 0;
         Set<FileGroup> incomplete = new LinkedHashSet<>();
         List<DataFile> ungrouped = new ArrayList<>();
         for (DataFile file : files) {
@@ -151,10 +152,11 @@ visitCount.accumulateAndGet(MAX_BUILDS_PER_TASK * groupCost, Math::min);
                             && source.getColumn(column).getValues(file).hasNarrowValues())) {
                 continue;
             }
-            if (source.getColumn(keyColumn).getIndex(file).findPositions(key, 0).size() > GroupSearch.MAX_CANDIDATES_PER_FILE) {
-continue;
-}
-if (member == null) {
+            if (source.getColumn(keyColumn).getIndex(file).findPositions(key, 0).size()
+                    > GroupSearch.MAX_CANDIDATES_PER_FILE) {
+                continue;
+            }
+            if (member == null) {
                 ungrouped.add(file);
             } else if (!member.group.hasTriedColumns(columns)) {
                 incomplete.add(member.group);
@@ -171,8 +173,8 @@ if (member == null) {
                 addGroup(members.stream().map(getStructures).toList(), columns);
             }
         }
-// This scan may have had few files or a frequent key, so the unspent visits remain for a later one.
-requiredVisitCount = visitCount.get() + Math.max(MIN_VISITS_PER_TASK, groupCost / MAX_FILE_COUNT);
+        // This scan may have had few files or a frequent key, so the unspent visits remain for a later one.
+        requiredVisitCount = visitCount.get() + Math.max(MIN_VISITS_PER_TASK, groupCost / MAX_FILE_COUNT);
     }
 
     private static int findMaxRowCount(List<DataFile> files) {

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
-import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.column.Bounds;
@@ -58,23 +57,22 @@ public final class GroupSearch {
         List<ColumnDefinition> columns = ColdLookups.listColumns(uses);
         Prefetcher prefetcher = new Prefetcher();
         long clockSeconds = ColumnCache.getClockSeconds();
-List<FileGroups.Version> openGroups = new ArrayList<>(partition.groups().size());
-for (FileGroups.Version version : partition.groups()) {
-if (version.group().recordUse(clockSeconds)) {
-openGroups.add(version);
-version.group().getIndex().prefetchBucket(keys, 0, prefetcher);
-} else {
-remainingSegments.addAll(version.segments());
-}
-}
-prefetcher.loadAddresses();
-for (FileGroups.Version version : openGroups) {
+        List<FileGroups.Version> openGroups = new ArrayList<>(partition.groups().size());
+        for (FileGroups.Version version : partition.groups()) {
+            if (version.group().recordUse(clockSeconds)) {
+                openGroups.add(version);
+                version.group().getIndex().prefetchBucket(keys, 0, prefetcher);
+            } else {
+                remainingSegments.addAll(version.segments());
+            }
+        }
+        prefetcher.loadAddresses();
+        for (FileGroups.Version version : openGroups) {
             if (isOutsideRanges(version.group())) {
                 continue;
             }
-            if (hasColumns(version.group(), columns)
-                    
-                    && trySearchGroup(version, maxRowCount - matchCount)) {
+            if (hasColumns(version.group(), columns) && trySearchGroup(version, maxRowCount - matchCount)) {
+
                 searchedRowCount += version.group().getRowCount();
             } else {
                 remainingSegments.addAll(version.segments());

@@ -14,8 +14,6 @@ public abstract class ColumnPacker implements ColumnConsumer {
     /** {@code zoneMap} is empty unless the column is LONG. */
     public record Result(StoredColumn values, ZoneMap zoneMap) {}
 
-    
-
     private final SqlType type;
     private final BitSet nullFlags = new BitSet();
     private int size;
@@ -43,8 +41,8 @@ public abstract class ColumnPacker implements ColumnConsumer {
         ColumnSource source = packer -> {
             for (StoredColumn part : parts) {
                 if (!part.streamValues(packer)) {
-return false;
-}
+                    return false;
+                }
             }
             return true;
         };

@@ -22,11 +22,11 @@ public final class KeySet {
     }
 
     /** Returns the set of one {@code slot} value of the LONG {@code type}. */
-public static KeySet of(SqlType type, long slot) {
-return new KeySet(new LongVector(type, 1, null, new long[] {slot}));
-}
+    public static KeySet of(SqlType type, long slot) {
+        return new KeySet(new LongVector(type, 1, null, new long[] {slot}));
+    }
 
-private static ColumnVector removeNulls(ColumnVector keys) {
+    private static ColumnVector removeNulls(ColumnVector keys) {
         int[] indexes = IntStream.range(0, keys.size())
                 .filter(index -> !keys.isNull(index))
                 .toArray();

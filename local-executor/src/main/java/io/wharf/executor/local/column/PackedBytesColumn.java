@@ -1,16 +1,16 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.vector.Indexes;
-import io.wharf.data.SqlType;
-import io.wharf.data.vector.LongVector;
-import io.wharf.data.vector.BytesVector;
-import io.wharf.table.parquet.ColumnConsumer;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.data.format.BinaryFormat;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.encoding.CheckedBuffer;
+import io.wharf.table.parquet.ColumnConsumer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,35 +75,35 @@ final class PackedBytesColumn extends PackedColumn {
                 content.copyRange(offset, length, value, 0);
                 BinaryFormat.appendValue(value, 0, length, builder);
             } else {
-appendBytes(builder, content, offset, length);
+                appendBytes(builder, content, offset, length);
             }
         }
     }
 
     @Override
-boolean streamValues(ColumnConsumer consumer) {
-PackedLongs entryCodes = codes;
-if (entryCodes == null || boxed || hasNulls()) {
-return super.streamValues(consumer);
-}
-VectorBuilder builder = new VectorBuilder(getType(), entryCount);
-for (int entry = 0; entry < entryCount; entry++) {
-appendBytes(builder, bytes, offsets.getInt(entry), offsets.getInt(entry + 1) - offsets.getInt(entry));
-}
-BytesVector dictionary = (BytesVector) builder.build();
-return streamChunks((start, end) -> {
-long[] chunk = new long[end - start];
-entryCodes.gatherLongs(Indexes.createRange(start, end), 0, chunk.length, 0, chunk);
-return consumer.addCodes(dictionary, new LongVector(SqlType.INTEGER, chunk.length, null, chunk));
-});
-}
+    boolean streamValues(ColumnConsumer consumer) {
+        PackedLongs entryCodes = codes;
+        if (entryCodes == null || boxed || hasNulls()) {
+            return super.streamValues(consumer);
+        }
+        VectorBuilder builder = new VectorBuilder(getType(), entryCount);
+        for (int entry = 0; entry < entryCount; entry++) {
+            appendBytes(builder, bytes, offsets.getInt(entry), offsets.getInt(entry + 1) - offsets.getInt(entry));
+        }
+        BytesVector dictionary = (BytesVector) builder.build();
+        return streamChunks((start, end) -> {
+            long[] chunk = new long[end - start];
+            entryCodes.gatherLongs(Indexes.createRange(start, end), 0, chunk.length, 0, chunk);
+            return consumer.addCodes(dictionary, new LongVector(SqlType.INTEGER, chunk.length, null, chunk));
+        });
+    }
 
-private static void appendBytes(VectorBuilder builder, CheckedBuffer content, int offset, int length) {
-content.copyRange(offset, length, builder.reserveBytes(length, 1), builder.getByteCount());
-builder.appendReservedBytes(length);
-}
+    private static void appendBytes(VectorBuilder builder, CheckedBuffer content, int offset, int length) {
+        content.copyRange(offset, length, builder.reserveBytes(length, 1), builder.getByteCount());
+        builder.appendReservedBytes(length);
+    }
 
-private CheckedBuffer prepareBytes(long[] startOffsets, int[] endOffsets) {
+    private CheckedBuffer prepareBytes(long[] startOffsets, int[] endOffsets) {
         if (!bytes.isMapped() || endOffsets.length == 0) {
             return bytes;
         }

@@ -1,17 +1,17 @@
 package io.wharf.executor.local.column;
 
-import io.wharf.data.VectorKind;
-import io.wharf.data.vector.LongVector;
-import java.util.function.BiPredicate;
-import io.wharf.table.parquet.ColumnConsumer;
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.vector.BufferValueIds;
 import io.wharf.executor.local.vector.ValueIds;
+import io.wharf.table.parquet.ColumnConsumer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class StoredColumn permits VectorColumn, PackedColumn, IndexOrderView {
     private static final int CHUNK_ROW_COUNT = 4096;
 
-private final SqlType type;
+    private final SqlType type;
     private final int size;
 
     StoredColumn(SqlType type, int size) {
@@ -99,22 +99,23 @@ private final SqlType type;
     }
 
     /** Passes all values to {@code consumer}, and returns false if it rejects some. */
-boolean streamValues(ColumnConsumer consumer) {
-return streamChunks((start, end) -> consumer.addValues(readRange(start, end)));
-}
+    boolean streamValues(ColumnConsumer consumer) {
+        return streamChunks((start, end) -> consumer.addValues(readRange(start, end)));
+    }
 
-final boolean streamChunks(BiPredicate<Integer, Integer> acceptRange) {
-return IntStream.iterate(0, start -> start < size, start -> start + CHUNK_ROW_COUNT).allMatch(start -> acceptRange.test(start, Math.min(size, start + CHUNK_ROW_COUNT)));
-}
+    final boolean streamChunks(BiPredicate<Integer, Integer> acceptRange) {
+        return IntStream.iterate(0, start -> start < size, start -> start + CHUNK_ROW_COUNT)
+                .allMatch(start -> acceptRange.test(start, Math.min(size, start + CHUNK_ROW_COUNT)));
+    }
 
-/** Returns the values at the first {@code count} of {@code positions}. */
+    /** Returns the values at the first {@code count} of {@code positions}. */
     public final ColumnVector readValues(int[] positions, int count) {
         if (type.getVectorKind() == VectorKind.LONG && !hasNulls()) {
-long[] slots = new long[count];
-gatherSlots(positions, 0, count, slots);
-return new LongVector(type, count, null, slots);
-}
-VectorBuilder builder = new VectorBuilder(type, count);
+            long[] slots = new long[count];
+            gatherSlots(positions, 0, count, slots);
+            return new LongVector(type, count, null, slots);
+        }
+        VectorBuilder builder = new VectorBuilder(type, count);
         appendValues(builder, positions, 0, count);
         return builder.build();
     }

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.operator;
 
-import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
@@ -11,6 +10,7 @@ import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.scan.KeyFilter;
 import io.wharf.executor.local.vector.Buckets;
+import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Determinism;
@@ -133,7 +133,8 @@ public final class JoinStep implements Step {
 
     private RowPairs findPairs(Rows left, Execution execution) {
         GroupTable keys = new GroupTable(keyTypes);
-        int[] leftGroups = keys.addGroups(EncodedBatch.encodeNarrowKeys(Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes)));
+        int[] leftGroups = keys.addGroups(EncodedBatch.encodeNarrowKeys(
+                Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes)));
         Rows rightRows = readRight(keys, execution);
         Buckets rightByGroup = groupRight(keys, Evaluator.evaluateVectors(rightKeys, rightRows, execution));
         long pairCount = 0;

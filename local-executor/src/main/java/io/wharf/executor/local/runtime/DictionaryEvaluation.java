@@ -1,8 +1,8 @@
 package io.wharf.executor.local.runtime;
 
-import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.executor.local.vector.EncodedBatch;
 import io.wharf.executor.local.vector.Encoding;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows whose columns are computed on first use, so that a row that is filtered out or a column that is not read costs nothing. */
 public abstract class Rows {
-    
 
     private static final int MAX_ARRAY_MAP_SIZE = 24;
 

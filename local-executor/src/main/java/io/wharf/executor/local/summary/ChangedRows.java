@@ -1,7 +1,6 @@
 package io.wharf.executor.local.summary;
 
 import com.google.common.collect.Sets;
-import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.cache.TableCache.SegmentRows;
 import io.wharf.executor.local.column.KeySet;
 import io.wharf.executor.local.column.Positions;

@@ -1,8 +1,8 @@
 package io.wharf.executor.local.vector;
 
-import org.jspecify.annotations.Nullable;
 import io.wharf.executor.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the distinct value ids of some rows from 0, in order of first appearance. See {@link ValueIds}.
@@ -17,15 +17,16 @@ public record Encoding(int[] codes, int[] firstIndexes, int codeCount) {
 
     /** Encodes the first {@code rowCount} of {@code ids}; there is at least one. */
     public static Encoding encodeIds(long[] ids, int rowCount) {
-Encoding direct = tryEncodeDirectly(ids, rowCount);
-return direct != null ? direct : encodeByHash(ids, rowCount);
-}
+        Encoding direct = tryEncodeDirectly(ids, rowCount);
+        return direct != null ? direct : encodeByHash(ids, rowCount);
+    }
 
-/** Like {@link #encodeIds}, but returns null if the ids differ in too many bits for a direct table. */
-static @Nullable Encoding tryEncodeDirectly(long[] ids, int rowCount) {
+    /** Like {@link #encodeIds}, but returns null if the ids differ in too many bits for a direct table. */
+    static @Nullable Encoding tryEncodeDirectly(long[] ids, int rowCount) {
         long varyingBits = findVaryingBits(ids, rowCount);
         return varyingBits >= 0 && varyingBits < Math.min(1 << 30, (long) MAX_DIRECT_SLOTS_PER_ROW * rowCount)
-                ? encodeDirectly(ids, rowCount, (int) varyingBits) : null;
+                ? encodeDirectly(ids, rowCount, (int) varyingBits)
+                : null;
     }
 
     /** Returns ids that are equal only where both {@code left} and {@code right} are. */
