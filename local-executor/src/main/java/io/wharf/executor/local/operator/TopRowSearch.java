@@ -259,10 +259,7 @@ final class TopRowSearch {
 
     private long getRank(LongVector values, int index) {
         SortKey key = keys.getFirst();
-        if (values.isNull(index)) {
-            return key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-        }
-        return key.descending() ? ~values.getLong(index) : values.getLong(index);
+        return SortField.computeRank(values, index, key.descending(), key.nullsFirst());
     }
 
     private long findBestRank(SegmentReader reader, Zone zone) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.column.ByteRange;
@@ -244,6 +245,15 @@ final class IndexAccess {
     /** Returns the index of the key that {@code expression} is, or -1. */
     int findKey(Expression expression) {
         return Math.max(index.keys().indexOf(expression), index.keys().indexOf(LosslessCasts.stripCasts(expression)));
+    }
+
+    /** Returns the LONG column that {@code expression} is, or null. */
+    @Nullable
+    ColumnDefinition findLongColumn(Expression expression) {
+        return expression instanceof Expression.Column(Symbol symbol)
+                        && symbol.type().getVectorKind() == VectorKind.LONG
+                ? ScanColumns.findColumn(scan, symbol)
+                : null;
     }
 
     boolean isNullable(int keyIndex) {

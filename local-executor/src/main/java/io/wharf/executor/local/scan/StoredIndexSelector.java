@@ -33,6 +33,7 @@ final class StoredIndexSelector {
     private static final int MAX_CANDIDATE_FRACTION_DIVISOR = 32;
 
     private static final int ORDERED_BATCH_GROWTH = 4;
+    private static final int MIN_RANKED_CANDIDATES_PER_ROW = 4;
 
     /** The entries that a search has found, with addresses in place of row ids. */
     private record Candidates(IndexSearch search, EntryBuffer rows) {}
@@ -86,6 +87,9 @@ final class StoredIndexSelector {
         if (found.isEmpty()) {
             return null;
         }
+        if (best != null && firstRows != null && tryPassRankedRows(best, firstRows)) {
+            return selector.scanSegments(best.search.reader().listUncoveredSegments(), bounds.probes());
+        }
         NavigableMap<Long, Segment> uncovered = new TreeMap<>();
         found.forEach(candidates -> candidates
                 .search
@@ -115,6 +119,23 @@ final class StoredIndexSelector {
             }
         }
         return null;
+    }
+
+    /** Returns false unless reading the first sort key alone saves the pages of other columns. */
+    private boolean tryPassRankedRows(Candidates candidates, FirstRowConsumer firstRows) {
+        IndexAccess access = candidates.search.access();
+        List<SortField> order = firstRows.getOrder();
+        ColumnDefinition column =
+                order.isEmpty() ? null : access.findLongColumn(order.getFirst().expression());
+        if (column == null
+                || candidates.rows.size() / MIN_RANKED_CANDIDATES_PER_ROW < firstRows.getLimit()
+                || selector.valueUses().stream()
+                        .allMatch(use -> use.column().equals(column) || access.findField(use.column()) >= 0)) {
+            return false;
+        }
+        new RankedCandidates(selector, collectAddresses(List.of(candidates), Set.of()), column, order.getFirst())
+                .passRows(firstRows);
+        return true;
     }
 
     private boolean readBatches(IndexSearch search, IndexReader.OrderedScan scan, FirstRowConsumer firstRows) {
@@ -171,8 +192,8 @@ final class StoredIndexSelector {
         return selector.valueUses().stream().allMatch(use -> search.access().findField(use.column()) >= 0);
     }
 
-    /** Reads the candidates, except those in the segments with {@code excludedFirstRowIds}. */
-    private List<SegmentScan> readRows(List<Candidates> found, Set<Long> excludedFirstRowIds) {
+    /** Returns the addresses of the candidates, except those in the segments with {@code excludedFirstRowIds}, and records the search. */
+    private long[] collectAddresses(List<Candidates> found, Set<Long> excludedFirstRowIds) {
         long[] addresses = found.stream()
                 .flatMapToLong(
                         candidates -> IntStream.range(0, candidates.rows.size()).mapToLong(candidates.rows::getRowId))
@@ -184,6 +205,12 @@ final class StoredIndexSelector {
         readRowCount += addresses.length;
         found.forEach(candidates ->
                 execution.getSearchedIndexNames().add(candidates.search.access().getIndexName()));
+        return addresses;
+    }
+
+    /** Reads the rows of {@link #collectAddresses}. */
+    private List<SegmentScan> readRows(List<Candidates> found, Set<Long> excludedFirstRowIds) {
+        long[] addresses = collectAddresses(found, excludedFirstRowIds);
         Candidates first = found.getFirst();
         return found.size() == 1 && IntStream.range(0, addresses.length).allMatch(first.rows::isComplete)
                 ? decodeRows(first, addresses)
