@@ -143,6 +143,23 @@ public final class SimulatedJdk {
         return Caffeine.newBuilder().executor(Runnable::run).ticker(SimulatedJdk::nanoTime);
     }
 
+    public static Executor delayedExecutor(long delay, TimeUnit unit, Executor executor) {
+        return task -> startThread(() -> {
+            sleepUninterruptibly(Duration.ofNanos(unit.toNanos(delay)));
+            executor.execute(task);
+        });
+    }
+
+    public static <T> CompletableFuture<T> completeAsync(
+            CompletableFuture<T> future, Supplier<T> task, Executor unusedExecutor) {
+        return future.completeAsync(task, SimulatedJdk::startThread);
+    }
+
+    /** {@link #newBuilder} has set the executor, which Caffeine allows once. */
+    public static <K, V> Caffeine<K, V> executor(Caffeine<K, V> builder, Executor unusedExecutor) {
+        return builder;
+    }
+
     /** The real method holds a monitor while {@code loader} waits for storage. */
     public static <K, V> V get(Cache<K, V> cache, K key, Function<K, V> loader) {
         V cachedValue = cache.getIfPresent(key);

@@ -62,13 +62,14 @@ final class LookupBlockWriter implements AutoCloseable {
             return;
         }
         consumeTurnover(isFull ? ranges.size() : 0);
-        writer.execute(() -> {
+        var _ = CompletableFuture.supplyAsync(() -> {
             try {
                 directory.storeRanges(object, ranges, buffers, kind);
+                return true;
             } finally {
                 queuePermits.release(ranges.size());
             }
-        });
+        }, writer);
     }
 
     private synchronized boolean hasTurnover() {
