@@ -24,6 +24,7 @@ public final class LogFollower {
     private static final long MAX_REPLAYED_BYTES = 64 << 20;
 
     private static final Duration LOCAL_OWNER_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration LOCAL_PUT_TIMEOUT = Duration.ofMillis(100);
     private static final Duration REFUSAL_RETRY_INTERVAL = Duration.ofSeconds(2);
 
     private record Refusal(WharfException error, long atNanos, long maxBytes) {}
@@ -44,6 +45,9 @@ public final class LogFollower {
     private volatile @Nullable Refusal refusal;
     private volatile long advancedAtNanos = System.nanoTime();
     private volatile long locallyOwnedEpoch;
+
+    /** Guarded by headLock. */
+    private boolean localOwnerBusy;
 
     public LogFollower(ManifestLog log, TableStorage tableStorage) {
         this(log, tableStorage, StateLimit.NONE);
@@ -115,6 +119,17 @@ public final class LogFollower {
         lastLocalPutVersion.accumulateAndGet(version, Math::max);
     }
 
+    /** Declares whether the local owner has requests, and so is likely to put another entry. It affects only speed. */
+    public void setLocalOwnerBusy(boolean busy) {
+        headLock.lock();
+        try {
+            localOwnerBusy = busy;
+            headAdvanced.signalAll();
+        } finally {
+            headLock.unlock();
+        }
+    }
+
     /** Installs a durable head unless the current one is as new. */
     public void installHead(LogHead newHead) {
         headLock.lock();
@@ -179,6 +194,28 @@ public final class LogFollower {
     /** Reads storage until the head includes every version that was durable before this call. */
     public void readToEnd() {
         readUpTo(Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns whether the head includes an entry that the local owner began to put after this call. Its slot was empty until then,
+     * and so were all later ones, which confirms the head like {@link #readToEnd}. It waits only while the owner is busy.
+     */
+    public boolean awaitNextLocalPut() {
+        headLock.lock();
+        try {
+            long epoch = head.epoch();
+            long lastStartedVersion = Math.max(head.getVersion(), lastLocalPutVersion.get());
+            long remainingNanos = epoch == locallyOwnedEpoch ? LOCAL_PUT_TIMEOUT.toNanos() : 0;
+            while (localOwnerBusy && head.getVersion() <= lastStartedVersion && remainingNanos > 0) {
+                remainingNanos = headAdvanced.awaitNanos(remainingNanos);
+            }
+            return head.getVersion() > lastStartedVersion && head.epoch() == epoch;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        } finally {
+            headLock.unlock();
+        }
     }
 
     /**

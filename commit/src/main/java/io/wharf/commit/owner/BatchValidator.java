@@ -41,7 +41,11 @@ final class BatchValidator {
      * @param head the head once {@code entry} is durable
      * @param responses the response to each request, without a version
      */
-    record Decision(@Nullable StoredEntry entry, LogHead head, List<OwnerResponse> responses) {}
+    record Decision(@Nullable StoredEntry entry, LogHead head, List<OwnerResponse> responses) {
+        boolean hasOverloadRefusal() {
+            return responses.stream().anyMatch(response -> response.getStatus() == Status.OVERLOADED);
+        }
+    }
 
     private final long maxTailBytes;
     private final TailLimit tailLimit;
@@ -49,6 +53,7 @@ final class BatchValidator {
     private final OwnedStateLimit.Share stateShare;
     private final ClusterClock clock;
     private final RecentClaims recentClaims = new RecentClaims();
+    private final StateTransitions transitions = new StateTransitions();
 
     /** The start version of each aborted transaction that is still within its version window, by nonce. */
     private final Map<Long, Long> abortedTransactions = new HashMap<>();
@@ -62,6 +67,10 @@ final class BatchValidator {
         this.tailLimit = new TailLimit(maxTailBytes);
     }
 
+    StateTransitions getTransitions() {
+        return transitions;
+    }
+
     Decision decideBatch(LogHead head, List<PendingRequest> requests) {
         recentClaims.startBatch(head.getVersion());
         Batch batch = new Batch(head);
@@ -69,6 +78,7 @@ final class BatchValidator {
         for (PendingRequest request : requests) {
             responses.add(batch.decideRequest(request));
         }
+        transitions.discardSpeculations();
         if (batch.entry.getTransactionsCount() == 0 && !batch.entry.hasRevokedUploads()) {
             return new Decision(null, head, responses);
         }
@@ -165,13 +175,14 @@ final class BatchValidator {
                 return Responses.createResponse(
                         Status.STALE, "concurrent commits changed the tables of its foreign keys");
             }
-            return switch (state.checkChanges(pending.changes())) {
+            StateTransitions.Transition transition = transitions.getTransition(state, pending);
+            return switch (transition.check()) {
                 case ChangeCheck.Conflict conflict -> Responses.createResponse(Status.STALE, conflict.reason());
                 case ChangeCheck.Revalidate _ ->
                     Responses.createResponse(Status.STALE, "concurrent commits changed its tables");
                 case ChangeCheck.Valid _ -> {
                     DatabaseState oldState = state;
-                    DatabaseState newState = state.applyChanges(pending.changes());
+                    DatabaseState newState = transition.newState();
                     // A flush is never refused, since it is what frees memory.
                     String reason = newState.getTailBytes() < oldState.getTailBytes()
                                     && pending.changes().getRewritesCount() > 0

@@ -54,6 +54,8 @@ final class CommitLoop {
     // Guarded by lock.
     private final RequestQueue queue;
     private boolean running;
+    private boolean allowsSpeculation;
+    private boolean speculating;
 
     // Confined to the loop.
     private final BatchValidator validator;
@@ -122,9 +124,11 @@ final class CommitLoop {
             } else {
                 if (running) {
                     stateChanged.signalAll();
+                    startSpeculator();
                 } else {
                     executor.execute(this::runBatches);
                     running = true;
+                    replica.getFollower().setLocalOwnerBusy(true);
                 }
                 return;
             }
@@ -188,8 +192,10 @@ final class CommitLoop {
 
     /** Returns the next batch, or an empty one after marking the loop as not running. */
     private List<PendingRequest> takeBatch() {
+        validator.getTransitions().stopSpeculation();
         lock.lock();
         try {
+            allowsSpeculation = false;
             while (!queue.isEmpty()) {
                 List<PendingRequest> batch = queue.takeBatch(reservation::admitRequest);
                 if (!batch.isEmpty()) {
@@ -202,6 +208,7 @@ final class CommitLoop {
                 }
             }
             running = false;
+            replica.getFollower().setLocalOwnerBusy(false);
             stateChanged.signalAll();
             return List.of();
         } finally {
@@ -249,6 +256,11 @@ final class CommitLoop {
         putInFlight = true;
         replica.getFollower().recordLocalPut(entry.getVersion());
         try {
+            // A speculation that is discarded makes the next commit copy the open chunk of the tail.
+            if (!reservation.isHeld() && !decision.hasOverloadRefusal()) {
+                validator.getTransitions().startSpeculation(decision.head().state());
+                allowSpeculation();
+            }
             return repeatRequest(() -> {
                 try {
                     return getLog().appendEntry(entry) ? decision : null;
@@ -259,6 +271,47 @@ final class CommitLoop {
             });
         } finally {
             putInFlight = false;
+        }
+    }
+
+    private void allowSpeculation() {
+        lock.lock();
+        try {
+            allowsSpeculation = true;
+            startSpeculator();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** The caller holds the lock. */
+    private void startSpeculator() {
+        if (allowsSpeculation && !speculating && !queue.isEmpty()) {
+            executor.execute(this::runSpeculator);
+            speculating = true;
+        }
+    }
+
+    /** A commit that arrives just as this ends is validated by the next speculator, or by the loop. */
+    private void runSpeculator() {
+        try {
+            while (validator.getTransitions().trySpeculate(this::predictNextCommit)) {}
+        } finally {
+            lock.lock();
+            try {
+                speculating = false;
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    private @Nullable PendingRequest predictNextCommit() {
+        lock.lock();
+        try {
+            return queue.predictNextCommit();
+        } finally {
+            lock.unlock();
         }
     }
 

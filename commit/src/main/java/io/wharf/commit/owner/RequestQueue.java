@@ -1,5 +1,8 @@
 package io.wharf.commit.owner;
 
+import java.time.Duration;
+import com.google.common.collect.Iterables;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
 import io.wharf.common.admission.Backlog;
 import io.wharf.common.admission.DelayLimits;
@@ -21,6 +24,11 @@ final class RequestQueue {
     static final int MAX_BATCH_REQUESTS = 512;
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
+    /** The only group that writes may use this multiple of the byte quota, so that slow puts do not also make its batches small. */
+    private static final int SOLE_WRITER_FACTOR = 4;
+
+    static final Duration SOLE_WRITER_DELAY = Duration.ofSeconds(10);
+
     private final class GroupQueue {
         final Backlog backlog = new Backlog(DelayLimits.INTERACTIVE, ticker);
         final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
@@ -29,7 +37,7 @@ final class RequestQueue {
         /** Estimates how many requests do not fit the next batch. The others wait only for storage, however slow it is. */
         int countDeferredRequests() {
             long quota =
-                    Math.min(MAX_BATCH_REQUESTS, requests.size() * byteQuota.getSizeBytes() / Math.max(1, byteCount));
+                    Math.min(MAX_BATCH_REQUESTS, requests.size() * computeQuotaBytes() / Math.max(1, byteCount));
             return (int) Math.max(0, requests.size() - quota);
         }
     }
@@ -39,9 +47,29 @@ final class RequestQueue {
     private final List<GroupQueue> rotation = new ArrayList<>();
     private final Map<String, GroupQueue> queuesByGroup = new HashMap<>();
     private int requestCount;
+    private @Nullable String lastWriterName;
+
+    /** Until then, several groups count as writers. */
+    private long sharedUntilNanos;
+
+    // The requests that predictNextCommit has returned since the last batch.
+    private int predictedCount;
+    private long predictedBytes;
 
     RequestQueue(Ticker ticker) {
         this.ticker = ticker;
+        this.sharedUntilNanos = ticker.read();
+    }
+
+    private long computeQuotaBytes() {
+        return byteQuota.getSizeBytes() * (ticker.read() - sharedUntilNanos < 0 ? 1 : SOLE_WRITER_FACTOR);
+    }
+
+    private void recordWriter(String groupName) {
+        if (lastWriterName != null && !lastWriterName.equals(groupName)) {
+            sharedUntilNanos = ticker.read() + SOLE_WRITER_DELAY.toNanos();
+        }
+        lastWriterName = groupName;
     }
 
     ByteQuota getByteQuota() {
@@ -61,6 +89,9 @@ final class RequestQueue {
         // A bulk commit is small, and refusing it would discard much work.
         boolean isInline =
                 request.changes().getWritesCount() > 0 && request.uploads().isEmpty();
+        if (isInline) {
+            recordWriter(request.request().getGroupName());
+        }
         if ((!queue.backlog.tryAdmit(queue.countDeferredRequests()) && isInline)
                 || queue.requests.size() >= MAX_QUEUED_REQUESTS
                 || queue.byteCount >= MAX_QUEUED_BYTES) {
@@ -72,10 +103,30 @@ final class RequestQueue {
         return true;
     }
 
+    /**
+     * Returns each commit of the next batch's first group in turn, or null. The group stays first when others arrive, so only a
+     * reservation can invalidate the prediction.
+     */
+    @Nullable
+    PendingRequest predictNextCommit() {
+        if (isEmpty() || predictedCount == MAX_BATCH_REQUESTS || predictedBytes >= computeQuotaBytes()) {
+            return null;
+        }
+        while (rotation.getFirst().requests.isEmpty()) {
+            Collections.rotate(rotation, 1);
+        }
+        PendingRequest request = Iterables.get(rotation.getFirst().requests, predictedCount, null);
+        if (request == null || !request.request().hasCommit()) {
+            return null;
+        }
+        predictedCount++;
+        predictedBytes += request.getSizeBytes();
+        return request;
+    }
+
     /** Removes up to one quota from each group. A request that {@code admission} rejects keeps its position. */
     List<PendingRequest> takeBatch(Predicate<PendingRequest> admission) {
-        // The first request in a batch wins a conflict, so each group is first in turn.
-        Collections.rotate(rotation, 1);
+        long quotaBytes = Math.max(computeQuotaBytes(), predictedBytes);
         List<PendingRequest> batch = new ArrayList<>();
         for (GroupQueue queue : rotation) {
             queue.backlog.recordLength(queue.countDeferredRequests());
@@ -83,7 +134,7 @@ final class RequestQueue {
             int endIndex = startIndex + MAX_BATCH_REQUESTS;
             long byteCount = 0;
             Iterator<PendingRequest> requests = queue.requests.iterator();
-            while (requests.hasNext() && batch.size() < endIndex && byteCount < byteQuota.getSizeBytes()) {
+            while (requests.hasNext() && batch.size() < endIndex && byteCount < quotaBytes) {
                 PendingRequest request = requests.next();
                 if (admission.test(request)) {
                     requests.remove();
@@ -95,6 +146,10 @@ final class RequestQueue {
             queue.backlog.recordDepartures(batch.size() - startIndex);
         }
         requestCount -= batch.size();
+        predictedCount = 0;
+        predictedBytes = 0;
+        // The first request in a batch wins a conflict, so each group is first in turn.
+        Collections.rotate(rotation, 1);
         return batch;
     }
 

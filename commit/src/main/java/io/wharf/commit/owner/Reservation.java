@@ -91,6 +91,10 @@ final class Reservation {
         }
     }
 
+    boolean isHeld() {
+        return current != null;
+    }
+
     /** Starts the time of a reservation that the finished batch granted; its writer could not use it earlier. */
     void finishBatch() {
         if (current != null && !started) {

@@ -112,7 +112,10 @@ public final class Replica {
 
     /** Waits until the head includes every commit that was acknowledged before this call, or throws 57P03. */
     public void confirmHead() {
-        awaitConfirmation(Duration.ZERO);
+        // Reading the slots of a busy local owner would download its entries, and race with their puts.
+        if (!follower.awaitNextLocalPut()) {
+            awaitConfirmation(Duration.ZERO);
+        }
     }
 
     /** Waits until the head includes every commit that was acknowledged {@code maxAge} ago, or throws 57P03. */

@@ -67,14 +67,20 @@ class SchedulingTest {
         int acceptedCount = 0;
         while (queue.offerRequest(new PendingRequest(
                 large.build(),
-                TransactionChanges.getDefaultInstance(),
+                createCommit("etl", 1, 0).changes(),
                 List.of(),
                 Set.of(),
                 new CompletableFuture<>()))) {
             acceptedCount++;
         }
         assertThat(acceptedCount).isEqualTo(64);
+        assertThat(takeBatch()).hasSize(4);
+
+        queue.offerRequest(createCommit("ingest", 1, 0));
+        assertThat(takeBatch()).hasSize(2);
         assertThat(takeBatch()).hasSize(1);
+        nowNanos += RequestQueue.SOLE_WRITER_DELAY.toNanos();
+        assertThat(takeBatch()).hasSize(4);
     }
 
     @Test
@@ -108,6 +114,23 @@ class SchedulingTest {
         assertThat(takeBatch()).isEmpty();
         nowNanos++;
         assertThat(takeBatch()).containsExactly(next);
+    }
+
+    @Test
+    void startsEachBatchWithThePredictedCommitsAndAlternatesTheFirstGroup() {
+        List<String> firstGroupNames = new ArrayList<>();
+        for (int batchIndex = 0; batchIndex < 6; batchIndex++) {
+            List<PendingRequest> predictedCommits = new ArrayList<>();
+            for (List<String> groupNames : List.of(List.of("etl", "ingest"), List.of("new" + batchIndex, "ingest"))) {
+                groupNames.forEach(groupName -> queue.offerRequest(createCommit(groupName, 1, 0)));
+                for (PendingRequest next = queue.predictNextCommit(); next != null; next = queue.predictNextCommit()) {
+                    predictedCommits.add(next);
+                }
+            }
+            assertThat(takeBatch()).hasSize(4).startsWith(predictedCommits.toArray(PendingRequest[]::new));
+            firstGroupNames.add(predictedCommits.getFirst().request().getGroupName());
+        }
+        assertThat(firstGroupNames).containsExactly("etl", "ingest", "etl", "ingest", "etl", "ingest");
     }
 
     private void grantReservation() {
