@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.table.encoding.FormatVersions;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The chunk objects that hold {@code table} in a {@link Checkpoint}, ordered by first row id. */
 record TableChunks(TableState table, List<Chunk> chunks) {
     private static final int AVERAGE_FILES_PER_CHUNK = 128;
+    private static final int TAIL_CHUNKS_PER_TASK = 32;
 
     /** The copies of a chunk that exist while it is encoded or decoded. */
     static final int COPY_COUNT = 3;
@@ -59,21 +61,41 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             }
             chunks.addAll(oldChunks.subList(end, oldChunks.size()));
         }
-        chunks.addAll(scope.storage()
+        scope.storage()
                 .getTransferWorkers()
                 .mapInParallel(
-                        contents,
-                        segments -> scope.storage()
-                                .getCheckpointMemory()
-                                .runTask(
-                                        COPY_COUNT
-                                                * segments.stream()
-                                                        .mapToLong(segment ->
-                                                                segment.getMemoryBytes() + segment.getMetadataBytes())
-                                                        .sum(),
-                                        () -> writeChunk(scope, uploader, table, segments, objectsByHash))));
+                        groupIntoTasks(contents),
+                        task -> task.stream()
+                                .map(segments -> scope.storage()
+                                        .getCheckpointMemory()
+                                        .runTask(
+                                                COPY_COUNT * measureSegments(segments),
+                                                () -> writeChunk(scope, uploader, table, segments, objectsByHash)))
+                                .toList())
+                .forEach(chunks::addAll);
         chunks.sort(Comparator.comparingLong(Chunk::firstRowId));
         return new TableChunks(table, chunks);
+    }
+
+    /** Encoding and uploading all tail chunks at once would take the cores and the disks from the commits. */
+    private static List<List<List<TableSegment>>> groupIntoTasks(List<List<TableSegment>> contents) {
+        List<List<List<TableSegment>>> tasks = new ArrayList<>();
+        List<List<TableSegment>> tailContents = new ArrayList<>();
+        for (List<TableSegment> segments : contents) {
+            if (segments.getFirst().getRows() instanceof MemoryChunk) {
+                tailContents.add(segments);
+            } else {
+                tasks.add(List.of(segments));
+            }
+        }
+        tasks.addAll(Lists.partition(tailContents, TAIL_CHUNKS_PER_TASK));
+        return tasks;
+    }
+
+    private static long measureSegments(List<TableSegment> segments) {
+        return segments.stream()
+                .mapToLong(segment -> segment.getMemoryBytes() + segment.getMetadataBytes())
+                .sum();
     }
 
     /** A chunk of files also counts if the next one changed, because the boundary between them may have gone. */
