@@ -29,6 +29,9 @@ final class WriteCombiner {
     /** Bounds the time for which the first transaction of a batch waits for the others. */
     private static final int MAX_BATCH_ROW_COUNT = 20_000;
 
+    /** The throughput is one batch for each commit latency, so a batch may have this multiple of a transaction's inline rows. */
+    private static final int INLINE_FACTOR = 2;
+
     /**
      * A transaction leaves the queue after this time without a commit or a staged transaction, so that it is not queued silently behind a stalled owner.
      * Behind a leader that is only slow it stays, since those that leave conflict with the leader and with each other.
@@ -172,7 +175,7 @@ final class WriteCombiner {
     private Workspace stageBatch(List<Request> batch, @Nullable Workspace earlierChanges, DatabaseState state) {
         Workspace workspace = earlierChanges == null ? null : tryRebase(earlierChanges, state);
         if (workspace == null) {
-            workspace = Workspace.begin(state);
+            workspace = Workspace.begin(state).withInlineFactor(INLINE_FACTOR);
             for (Request request : batch) {
                 workspace = runRequest(request, workspace);
                 lastProgressNanos = System.nanoTime();
@@ -194,7 +197,7 @@ final class WriteCombiner {
 
     private static @Nullable Workspace tryRebase(Workspace workspace, DatabaseState newer) {
         try {
-            return workspace.rebase(newer);
+            return workspace.rebase(newer).withInlineFactor(INLINE_FACTOR);
         } catch (WharfException e) {
             if (!WriteStatement.isConflict(e)) {
                 throw e;

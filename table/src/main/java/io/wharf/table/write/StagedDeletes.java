@@ -26,7 +26,7 @@ record StagedDeletes(
         }
         StagedDeletes added =
                 new StagedDeletes(files, restoredIds, inlineSets.plus(ids), inlineSlotCount + ids.getSlotCount());
-        if (added.inlineSlotCount <= scope.storage().getOptions().inlineDeleteSlotLimit()) {
+        if (added.inlineSlotCount <= scope.getInlineDeleteSlotLimit()) {
             return added;
         }
         // An id that was restored and deleted again stays inline, so that no id is in two files.

@@ -84,7 +84,7 @@ public final class TableWriter implements AutoCloseable {
     private boolean keysAreVacant;
     private boolean checksUniqueIndexes = true;
     private boolean keepsUniqueKeys;
-    private boolean extendsInlineLimit;
+    private int inlineFactor;
     private boolean hasPartialRows;
     /** The number of appended rows minus the number of deleted rows. */
     private long rowCountChange;
@@ -95,6 +95,7 @@ public final class TableWriter implements AutoCloseable {
         this.policy = policy;
         storage = workspace.getBase().getStorage();
         deletes = new MaskEdits(original);
+        inlineFactor = workspace.getUploadScope().inlineFactor();
         fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
         acceptedRows = original.withTree(SegmentTree.EMPTY);
         StoredIndex primaryIndex = original.getIndexes().findPrimaryIndex();
@@ -203,7 +204,7 @@ public final class TableWriter implements AutoCloseable {
      * rounds of a catch-up would keep uploading the rows that changed during their previous upload.
      */
     public void extendInlineLimit() {
-        extendsInlineLimit = true;
+        inlineFactor = CATCH_UP_INLINE_FACTOR;
     }
 
     /** Checks the keys (23505 or 21000), waits for the uploads, and returns the workspace with the statement's changes. */
@@ -214,7 +215,7 @@ public final class TableWriter implements AutoCloseable {
                 || (policy == RepeatedKeyPolicy.SKIP && isPrimaryKeyArbiter())
                 || !fileWriter.hasRows();
         boolean ownRowsFit = fitsInline(0, 0, 1);
-        int limitFactor = ownRowsFit && extendsInlineLimit ? CATCH_UP_INLINE_FACTOR : 1;
+        int limitFactor = ownRowsFit ? inlineFactor : 1;
         if (!keysAreChecked && ownRowsFit) {
             checkBufferedKeys(masked);
             keysAreChecked = true;

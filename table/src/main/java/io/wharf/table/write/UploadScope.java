@@ -9,8 +9,18 @@ import java.util.UUID;
 /**
  * Where one writer uploads. Object keys contain the version that it started from, so that the garbage collector keeps
  * them while that version is pinned.
+ *
+ * @param inlineFactor multiplies the limits on the inline rows and deletes of all statements together
  */
-public record UploadScope(TableStorage storage, String databasePrefix, long version) {
+public record UploadScope(TableStorage storage, String databasePrefix, long version, int inlineFactor) {
+    public UploadScope(TableStorage storage, String databasePrefix, long version) {
+        this(storage, databasePrefix, version, 1);
+    }
+
+    int getInlineDeleteSlotLimit() {
+        return inlineFactor * storage.getOptions().inlineDeleteSlotLimit();
+    }
+
     public String createDataKey(String extension) {
         return createKey("data", extension);
     }

@@ -155,23 +155,28 @@ public final class Workspace {
         return chunk == null ? 0 : ((MemoryChunk) chunk.getRows()).getSizeBytes();
     }
 
+    /** Lets several statements together have {@code factor} times the inline rows and deletes that one may have. */
+    public Workspace withInlineFactor(int factor) {
+        UploadScope newScope = new UploadScope(scope.storage(), scope.databasePrefix(), scope.version(), factor);
+        return new Workspace(newScope, base, view, schemaChanges, stagedTables, readTableIds);
+    }
+
     /** Returns about how many more rows of the table, like those staged so far, can be updated before a file is uploaded. */
     public int estimateInlineCapacity(long tableId) {
         TableState table = view.findTableState(tableId);
         TableSegment chunk = table == null ? null : table.findLastChunk(RowIdSpace.STAGED);
-        TableStorage.Options options = scope.storage().getOptions();
-        int rowCapacity = options.inlineRowLimit();
+        int rowCapacity = scope.inlineFactor() * scope.storage().getOptions().inlineRowLimit();
         if (chunk != null) {
             long rowBytes = ((MemoryChunk) chunk.getRows()).getSizeBytes() / chunk.getRowCount() + 1;
             long byteLimit = chunk.asSegment().data().isPartial()
                     ? TableWriter.PARTIAL_INLINE_BYTE_LIMIT
-                    : TableWriter.INLINE_BYTE_LIMIT;
+                    : scope.inlineFactor() * TableWriter.INLINE_BYTE_LIMIT;
             // The margin is for wider rows, and for the deleted rows that the chunk keeps until it is full.
             rowCapacity = (int) Math.min(rowCapacity, byteLimit / rowBytes) * 7 / 8 - chunk.getLiveRowCount();
         }
         return Math.min(
                 rowCapacity,
-                options.inlineDeleteSlotLimit()
+                scope.getInlineDeleteSlotLimit()
                         - getStagedTable(tableId).deletes().inlineSlotCount());
     }
 
