@@ -8,7 +8,6 @@ import io.wharf.engine.api.SqlSession;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 
 /** The heap that one connection has reserved for its current message, and for what is parsed from it. */
 final class MessageMemory {
@@ -67,11 +66,17 @@ final class MessageMemory {
             // The binary form has the length of its first dimension after three other fields.
             long elementCount = binary
                     ? Math.clamp(ByteBuffer.wrap(bytes).getInt(offset + 3 * Integer.BYTES), 0, length)
-                    : IntStream.range(offset, offset + length)
-                            .filter(index -> bytes[index] == ',')
-                            .count();
+                    : countCommas(bytes, offset, offset + length);
             reserveBytes(BYTES_PER_TOKEN * elementCount);
         }
+    }
+
+    private static int countCommas(byte[] bytes, int start, int end) {
+        int count = 0;
+        for (int index = start; index < end; index++) {
+            count += bytes[index] == ',' ? 1 : 0;
+        }
+        return count;
     }
 
     SqlSession.Retention detachReservation() {

@@ -1,11 +1,10 @@
 package io.wharf.commit.owner;
 
-import java.time.Duration;
-import com.google.common.collect.Iterables;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
 import io.wharf.common.admission.Backlog;
 import io.wharf.common.admission.DelayLimits;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded queue for each group. Every batch gives each group the same quota, by count and by bytes, so a group's
@@ -36,8 +36,7 @@ final class RequestQueue {
 
         /** Estimates how many requests do not fit the next batch. The others wait only for storage, however slow it is. */
         int countDeferredRequests() {
-            long quota =
-                    Math.min(MAX_BATCH_REQUESTS, requests.size() * computeQuotaBytes() / Math.max(1, byteCount));
+            long quota = Math.min(MAX_BATCH_REQUESTS, requests.size() * computeQuotaBytes() / Math.max(1, byteCount));
             return (int) Math.max(0, requests.size() - quota);
         }
     }

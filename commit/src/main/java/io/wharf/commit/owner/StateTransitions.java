@@ -88,6 +88,9 @@ final class StateTransitions {
     private static Transition computeTransition(DatabaseState state, PendingRequest commit) {
         ChangeCheck check = state.checkChanges(commit.changes());
         return new Transition(
-                commit, state, check, check instanceof ChangeCheck.Valid ? state.applyChanges(commit.changes()) : state);
+                commit,
+                state,
+                check,
+                check instanceof ChangeCheck.Valid ? state.applyChanges(commit.changes()) : state);
     }
 }

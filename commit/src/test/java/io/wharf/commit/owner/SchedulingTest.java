@@ -66,11 +66,7 @@ class SchedulingTest {
                 .setCommit(OwnerRequest.Commit.newBuilder().setChanges(ByteString.copyFrom(new byte[1 << 20])));
         int acceptedCount = 0;
         while (queue.offerRequest(new PendingRequest(
-                large.build(),
-                createCommit("etl", 1, 0).changes(),
-                List.of(),
-                Set.of(),
-                new CompletableFuture<>()))) {
+                large.build(), createCommit("etl", 1, 0).changes(), List.of(), Set.of(), new CompletableFuture<>()))) {
             acceptedCount++;
         }
         assertThat(acceptedCount).isEqualTo(64);

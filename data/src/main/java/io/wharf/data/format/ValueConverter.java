@@ -48,7 +48,8 @@ public final class ValueConverter {
     }
 
     public boolean convertsFrom(SqlType otherSourceType, @Nullable SqlType otherCastType) {
-        return sourceType.equals(otherSourceType) && Objects.equals(castType, otherCastType);
+        // Unlike the method of a record, Objects.equals first compares the references.
+        return Objects.equals(sourceType, otherSourceType) && Objects.equals(castType, otherCastType);
     }
 
     /** Appends a value in the text format. {@code timeZone} applies if it names none. */
@@ -82,7 +83,7 @@ public final class ValueConverter {
     }
 
     private @Nullable Object castValue(@Nullable Object value, SqlType from, SqlType to, CastContext context) {
-        return from.equals(to) ? value : Casts.castValue(value, from, to, context, castTimeZone);
+        return Objects.equals(from, to) ? value : Casts.castValue(value, from, to, context, castTimeZone);
     }
 
     private boolean tryAppendInteger(long value) {

@@ -39,7 +39,7 @@ final class DelimitedSplitter extends RowSplitter {
     @Override
     int splitRow(byte[] bytes, int start, int limit, boolean endOfInput) {
         fieldCount = 0;
-        boolean hasMarker = false;
+        long markedFields = 0;
         int fieldStart = start;
         int index = start;
         while (true) {
@@ -48,7 +48,7 @@ final class DelimitedSplitter extends RowSplitter {
                 addField(fieldStart, index - fieldStart);
                 fieldStart = ++index;
             } else if (index < limit && bytes[index] == marker) {
-                hasMarker = true;
+                markedFields |= 1L << fieldCount;
                 index = skipMarkedText(bytes, index, limit, endOfInput);
             } else {
                 break;
@@ -63,7 +63,7 @@ final class DelimitedSplitter extends RowSplitter {
         if (index > start || fieldOffsets.length > 0) {
             addField(fieldStart, index - fieldStart);
         }
-        decodeFields(bytes, hasMarker);
+        decodeFields(bytes, markedFields);
         atHeader = false;
         return index == limit ? limit : skipLineEnding(bytes, index, limit);
     }
@@ -160,14 +160,15 @@ final class DelimitedSplitter extends RowSplitter {
         return index + ending.length();
     }
 
-    private void decodeFields(byte[] bytes, boolean hasMarker) {
+    /** {@code markedFields} has a bit for each field with a marker, at its index modulo 64. */
+    private void decodeFields(byte[] bytes, long markedFields) {
         for (int field = 0; field < Math.min(fieldCount, fieldOffsets.length); field++) {
             int start = fieldOffsets[field];
             int end = start + fieldLengths[field];
             if (isNullText(bytes, start, end)
                     && (atHeader || !options.forceNotNull().contains(field))) {
                 fieldLengths[field] = NULL_LENGTH;
-            } else if (hasMarker) {
+            } else if ((markedFields >>> field & 1) != 0) {
                 end = csv ? removeQuotes(bytes, start, end) : removeEscapes(bytes, start, end);
                 boolean forcedNull = isNullText(bytes, start, end)
                         && !atHeader

@@ -13,7 +13,6 @@ import io.wharf.sql.parser.Parser;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -93,8 +92,9 @@ public final class TypedRows {
         return true;
     }
 
+    /** The caller must not modify the list. A wrapper would add a megamorphic call for each parameter of a Bind. */
     public List<SqlType> getParameterTypes() {
-        return Collections.unmodifiableList(Arrays.asList(parameterTypes));
+        return Arrays.asList(parameterTypes);
     }
 
     public int getRowCount() {

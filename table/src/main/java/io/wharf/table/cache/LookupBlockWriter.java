@@ -62,14 +62,16 @@ final class LookupBlockWriter implements AutoCloseable {
             return;
         }
         consumeTurnover(isFull ? ranges.size() : 0);
-        var _ = CompletableFuture.supplyAsync(() -> {
-            try {
-                directory.storeRanges(object, ranges, buffers, kind);
-                return true;
-            } finally {
-                queuePermits.release(ranges.size());
-            }
-        }, writer);
+        var _ = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        directory.storeRanges(object, ranges, buffers, kind);
+                        return true;
+                    } finally {
+                        queuePermits.release(ranges.size());
+                    }
+                },
+                writer);
     }
 
     private synchronized boolean hasTurnover() {

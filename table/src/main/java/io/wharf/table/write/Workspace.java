@@ -14,7 +14,6 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
-import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowIdSet;
