@@ -30,6 +30,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Primary-key index](key-index.md)
 - [Stored indexes](stored-indexes.md)
 - [Tables that exceed the caches](large-tables.md)
+- [The cost of a cold row](cold-reads.md)
 - [Updated rows, flushes and the bytes of a row](updated-rows.md)
 - [Updates of wide rows](partial-rows.md)
 - [Flush and compaction](compaction.md)
