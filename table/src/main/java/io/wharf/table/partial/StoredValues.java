@@ -1,5 +1,9 @@
 package io.wharf.table.partial;
 
+import java.util.function.Function;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Arrays;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -53,15 +57,28 @@ interface StoredValues {
 
         @Override
         public RowBatch readValues(List<ColumnDefinition> columns) {
-            List<ColumnVector> vectors = new ArrayList<>(columns.size());
-            for (ColumnDefinition column : columns) {
-                VectorBuilder builder = new VectorBuilder(column.type(), rows.size());
-                for (PartialRow row : rows) {
-                    builder.appendValue(row.storesColumn(column) ? row.getStoredValue(column) : null);
-                }
-                vectors.add(builder.build());
+            VectorBuilder[] builders = new VectorBuilder[columns.size()];
+            Arrays.setAll(builders, index -> new VectorBuilder(columns.get(index).type(), rows.size()));
+            Map<ColumnSet, int[]> ranksBySet = new IdentityHashMap<>();
+            Function<ColumnSet, int[]> findRanks = set -> {
+                int[] ranks = new int[columns.size()];
+                Arrays.setAll(ranks, index -> set.findRank(columns.get(index).id()));
+                return ranks;
+            };
+            for (PartialRow row : rows) {
+                appendRow(row, ranksBySet.computeIfAbsent(row.columns(), findRanks), builders);
             }
-            return new RowBatch(vectors, rows.size());
+            return new RowBatch(Arrays.stream(builders).map(VectorBuilder::build).toList(), rows.size());
+        }
+
+        private static void appendRow(PartialRow row, int[] ranks, VectorBuilder[] builders) {
+            for (int index = 0; index < ranks.length; index++) {
+                if (ranks[index] < 0) {
+                    builders[index].appendNull();
+                } else {
+                    builders[index].appendValue(row.values()[ranks[index]]);
+                }
+            }
         }
     }
 }
