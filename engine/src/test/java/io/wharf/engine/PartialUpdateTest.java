@@ -173,6 +173,24 @@ class PartialUpdateTest extends EngineTestBase {
         });
     }
 
+    /** The second update of the block replaces its chunk, which would exceed the inline row limit with its deleted rows. */
+    @Test
+    void commitsRepeatedUpdatesOfWidePartialRowsInline() {
+        for (String digit : List.of("1", "2", "3", "4")) {
+            local.execute("UPDATE parcels SET %s WHERE id <= 5000".formatted(
+                    IntStream.range(0, 10).mapToObj(index -> "c" + digit + index + " = 0").collect(Collectors.joining(", "))));
+        }
+        Set<String> fileKeys = listDataFileKeys();
+
+        local.execute("BEGIN");
+        local.execute("UPDATE parcels SET c7 = 1 WHERE id <= 5000");
+        local.execute("UPDATE parcels SET c8 = 2 WHERE id <= 5000");
+        local.execute("COMMIT");
+
+        assertThat(listDataFileKeys()).isEqualTo(fileKeys).hasSize(1);
+        assertThat(remote.query("SELECT c7, c8, c9, c49 FROM parcels WHERE id = 5")).containsExactly("1|2|14|0");
+    }
+
     @Test
     void checksConstraintsWithTheInheritedValues() {
         local.execute("UPDATE parcels SET c0 = 2 WHERE id = 5");

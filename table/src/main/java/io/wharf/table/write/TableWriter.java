@@ -227,7 +227,10 @@ public final class TableWriter implements AutoCloseable {
                 : workspace;
         if (chunk != null && fileWriter.hasRows() && !canAppendTo((MemoryChunk) chunk.getRows(), limitFactor)) {
             fileWriter.appendLiveRows(chunk, true);
-            fileWriter.releaseMemoryBases();
+            // The rows get the stored values of their bases, with which they may exceed the inline limit.
+            if (countFlushedBases((MemoryChunk) chunk.getRows()) > MAX_FLUSHED_BASE_COUNT) {
+                fileWriter.releaseMemoryBases();
+            }
             table = table.withTree(table.getTree().removeSegment(chunk));
             target = target.withMovedChunk(original.getDefinition().id(), chunk);
         }
