@@ -67,8 +67,37 @@ A MERGE of 1% of 10 million cached rows took a median of 0.68 s of CPU at 9d61db
 The block cache read and verified a block again for each page in it. Reading adjacent pages together gave 0.73, on a less loaded machine; those reads fell from 15% of the samples to 3%.
 Before that, the key search stopped using the primary key's runs while the key indexes fit the cache, which had been 14% of the samples, on one thread.
 
+## Bulk updates that span VACUUM FULL
+
+A partial file names its bases by object key, so its commit restored files that the vacuum had replaced.
+
+| Option | Verdict |
+|---|---|
+| Reject each base that the table no longer references | Every compaction would then conflict with bulk updates |
+| Materialize the files at the commit | It reads all columns, and the statement read a few |
+| The vacuum ends with a fence, and a write with partial files from an older version runs again | Chosen. A transaction that cannot catch up gets 40001 |
+
+The vacuum repeats its check if a bulk write committed between that check and the fence. The fence needs cluster format 4.
+
+## The collapse at 50,000 rows/s
+
+`bench mixed --profile wide --rows 2000000` ran on 14 cores of a machine with a load average of 90 to 140, once for each build. The ingest node's threads waited for a core
+two to seven times as long as they ran, and its JIT compiler took about 40% of its CPU. So these runs show mechanisms, and **not the latency of a quiet machine**.
+
+| Build, each with the earlier changes | Ingest requests/s in 10 s windows, of 100 offered | Failed requests |
+|---|---|---|
+| 2d38bc9f | 31, 65, 68, 57 | 2,027 |
+| The leader reuses prefetched values, and a commit holds 6 MiB of boxed rows instead of 2 | 8, 48, 34, 51, on the most loaded machine | 3,236 |
+| The warm-up writes partial rows; cold lookups are cheaper | 39, 68, 65, 55; with a higher priority 45, 77, 67, 70 | 1,158; 671 |
+| Replacing a staged chunk no longer merges its rows with their bases | 55, 101, 93, 79 | 0 |
+
+- The last change removed a cycle. A backlog gave a full batch, whose chunk was replaced to drop its deleted rows. That copied up to 30 values from each hot base into rows of 9, so the batch
+  exceeded the inline limit. The leader then uploaded and announced a file while all writers waited. Before, loads of whole columns took a quarter of the node's Java samples; the last run uploaded no file.
+- The first guess, cold base reads in the leader, was real but not the limit: no gain was measurable. Thread dumps showed the leader waiting for its commit. The callers of `RowResolver` in the profile showed the files.
+- Materializing 545,000 rows of 2 million took 8.5 s and about 17 s of CPU without the compiler. The load creates under 4,000 distinct partial rows a second. The shared pass was not timed.
+
 ## Limits
 
 - A filter on an inherited column resolves it for all partial rows, and their files have no bounds for it. An index on the column avoids both.
-- With uniform keys, one materialization reads the whole table. If updates outrun it, partial files accumulate. Materializing several in one pass would divide that cost.
+- With uniform keys, one materialization reads the whole table. If updates outrun it, partial files accumulate. Up to six then share a pass.
 - A partial chunk is never spilled to disk.
