@@ -177,8 +177,10 @@ class PartialUpdateTest extends EngineTestBase {
     @Test
     void commitsRepeatedUpdatesOfWidePartialRowsInline() {
         for (String digit : List.of("1", "2", "3", "4")) {
-            local.execute("UPDATE parcels SET %s WHERE id <= 5000".formatted(
-                    IntStream.range(0, 10).mapToObj(index -> "c" + digit + index + " = 0").collect(Collectors.joining(", "))));
+            local.execute("UPDATE parcels SET %s WHERE id <= 5000"
+                    .formatted(IntStream.range(0, 10)
+                            .mapToObj(index -> "c" + digit + index + " = 0")
+                            .collect(Collectors.joining(", "))));
         }
         Set<String> fileKeys = listDataFileKeys();
 
@@ -188,7 +190,31 @@ class PartialUpdateTest extends EngineTestBase {
         local.execute("COMMIT");
 
         assertThat(listDataFileKeys()).isEqualTo(fileKeys).hasSize(1);
-        assertThat(remote.query("SELECT c7, c8, c9, c49 FROM parcels WHERE id = 5")).containsExactly("1|2|14|0");
+        assertThat(remote.query("SELECT c7, c8, c9, c49 FROM parcels WHERE id = 5"))
+                .containsExactly("1|2|14|0");
+    }
+
+    @Test
+    void inheritsTheRequiredColumnsOfAnUpsertAndChecksTheirProposedValues() {
+        local.execute("DROP TABLE parcels");
+        local.execute(
+                "CREATE TABLE parcels (id bigint PRIMARY KEY, kind int NOT NULL DEFAULT 1, label text NOT NULL, %s)"
+                        .formatted(formatColumns("c# int", ", ")));
+        local.execute("INSERT INTO parcels (id, label) SELECT n, 'a' FROM generate_series(1, 12000) n");
+        String upsert = "INSERT INTO parcels (id, label) %s ON CONFLICT (id) DO UPDATE SET c7 = 1";
+
+        for (String source : List.of(
+                "VALUES (4, 'b'), (5, NULL)", "SELECT n, nullif(n, 9)::text FROM generate_series(1, 11000) n")) {
+            for (String suffix : List.of("", " WHERE parcels.id = 4", " RETURNING kind")) {
+                assertThat(local.expectError(upsert.formatted(source) + suffix, "23502"))
+                        .hasMessageContaining("\"label\"");
+            }
+        }
+        local.execute(upsert.formatted("VALUES (5, 'b'), (0, 'b')"));
+
+        assertThat(listStoredColumnNames()).containsOnly("id", "c7");
+        assertThat(remote.query("SELECT id, kind, label, coalesce(c7, 0) FROM parcels WHERE id IN (0, 5) ORDER BY id"))
+                .containsExactly("0|1|b|0", "5|1|a|1");
     }
 
     @Test

@@ -30,6 +30,9 @@ import java.util.stream.Stream;
 
 /** Binds INSERT. ON CONFLICT is a left join of the proposed rows to the table on the keys of its arbiter. */
 final class InsertBinder {
+    /** Reading and storing one column of an upsert costs about as much as a CASE for this many NOT NULL columns. */
+    private static final int MAX_NULL_TESTS_PER_INHERITED_COLUMN = 16;
+
     private final BindContext context;
     private final WriteTarget target;
     private final TableDefinition table;
@@ -335,18 +338,42 @@ final class InsertBinder {
                                             .toList(),
                                     guardValue(writesRow, updatedRow.get(index))));
         }
+        Expression address = WriteTarget.getAddress(scan);
         if (keepsKey || KeyAnalysis.selectPrimaryKey(table, updatedRow).equals(keys.targetKeys())) {
-            Expression isWritten = writesRow;
-            // A proposed NULL that violates NOT NULL must reach the writer as a value.
-            target.inheritColumns(index -> InheritedValues.removeOldValue(updatedRow.get(index), oldRow.get(index))
-                    .filter(_ -> !violations.containsKey(index)
-                            || InheritedValues.isNonNullConstant(
+            // In a partial row, a NULL stands for the old value. So a row that violates NOT NULL reaches the writer as
+            // a new one.
+            List<Integer> testedIndexes = violations.keySet().stream()
+                    .filter(index -> InheritedValues.removeOldValue(updatedRow.get(index), oldRow.get(index))
+                                    .isPresent()
+                            && !InheritedValues.isNonNullConstant(
                                     source, source.outputs().get(index)))
+                    .toList();
+            Projection projection = Projection.extendInput(context, rows);
+            // A generated value is computed again from the updated row, so its NULL would not reach the writer.
+            boolean inheritsTestedColumns = !testedIndexes.isEmpty()
+                    && violations.size() <= MAX_NULL_TESTS_PER_INHERITED_COLUMN * testedIndexes.size()
+                    && violations.keySet().stream()
+                            .allMatch(index -> table.columns().get(index).generation() == null);
+            Expression isRejected = inheritsTestedColumns
+                    ? new Expression.Column(
+                            projection.add(Comparisons.combineAlternatives(List.copyOf(violations.values()))))
+                    : null;
+            Expression isWritten = writesRow;
+            target.inheritColumns(index -> InheritedValues.removeOldValue(updatedRow.get(index), oldRow.get(index))
+                    .filter(_ -> inheritsTestedColumns || !testedIndexes.contains(index))
                     .map(value -> WriteTarget.selectValue(
-                            List.of(new Expression.When(isNew, proposedRow.get(index))),
+                            Stream.of(isNew, violations.containsKey(index) ? isRejected : null)
+                                    .filter(Objects::nonNull)
+                                    .map(test -> new Expression.When(test, proposedRow.get(index)))
+                                    .toList(),
                             guardValue(isWritten, value))));
+            if (isRejected != null && !target.listInheritedColumnIndexes().isEmpty()) {
+                rows = projection.build();
+                address = WriteTarget.selectValue(
+                        List.of(new Expression.When(isRejected, Coercions.createNull(SqlType.BIGINT))), address);
+            }
         }
-        RowChange change = new RowChange(rows, WriteTarget.getAddress(scan), writesRow, oldRow, newRow);
+        RowChange change = new RowChange(rows, address, writesRow, oldRow, newRow);
         return new Operation(
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,

@@ -1,16 +1,14 @@
 package io.wharf.table.partial;
 
-import java.util.function.Function;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import java.util.Arrays;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.SegmentData;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** What a sequence of partial rows stores, in memory or in a file. */
 interface StoredValues {
@@ -58,7 +56,8 @@ interface StoredValues {
         @Override
         public RowBatch readValues(List<ColumnDefinition> columns) {
             VectorBuilder[] builders = new VectorBuilder[columns.size()];
-            Arrays.setAll(builders, index -> new VectorBuilder(columns.get(index).type(), rows.size()));
+            Arrays.setAll(
+                    builders, index -> new VectorBuilder(columns.get(index).type(), rows.size()));
             Map<ColumnSet, int[]> ranksBySet = new IdentityHashMap<>();
             Function<ColumnSet, int[]> findRanks = set -> {
                 int[] ranks = new int[columns.size()];
@@ -68,7 +67,8 @@ interface StoredValues {
             for (PartialRow row : rows) {
                 appendRow(row, ranksBySet.computeIfAbsent(row.columns(), findRanks), builders);
             }
-            return new RowBatch(Arrays.stream(builders).map(VectorBuilder::build).toList(), rows.size());
+            return new RowBatch(
+                    Arrays.stream(builders).map(VectorBuilder::build).toList(), rows.size());
         }
 
         private static void appendRow(PartialRow row, int[] ranks, VectorBuilder[] builders) {
