@@ -90,10 +90,13 @@ two to seven times as long as they ran, and its JIT compiler took about 40% of i
 | The leader reuses prefetched values, and a commit holds 6 MiB of boxed rows instead of 2 | 8, 48, 34, 51, on the most loaded machine | 3,236 |
 | The warm-up writes partial rows; cold lookups are cheaper | 39, 68, 65, 55; with a higher priority 45, 77, 67, 70 | 1,158; 671 |
 | Replacing a staged chunk no longer merges its rows with their bases | 55, 101, 93, 79 | 0 |
+| An upsert inherits the NOT NULL columns that it proposes but does not assign | 54, 98, 111, 80 | 0 |
 
-- The last change removed a cycle. A backlog gave a full batch, whose chunk was replaced to drop its deleted rows. That copied up to 30 values from each hot base into rows of 9, so the batch
-  exceeded the inline limit. The leader then uploaded and announced a file while all writers waited. Before, loads of whole columns took a quarter of the node's Java samples; the last run uploaded no file.
+- The change of the staged chunk removed a cycle. A backlog gave a full batch, whose chunk was replaced to drop its deleted rows. That copied up to 30 values from each hot base into rows of 9, so the batch
+  exceeded the inline limit. The leader then uploaded and announced a file while all writers waited. Before, loads of whole columns took a quarter of the node's Java samples; afterwards, the node uploaded no file.
 - The first guess, cold base reads in the leader, was real but not the limit: no gain was measurable. Thread dumps showed the leader waiting for its commit. The callers of `RowResolver` in the profile showed the files.
+- With that change, caches of 16 and 20 MB, 20 queries/s and no scans, ingest held its rate. Its p99 in those windows was 2,621, 123, 268 and 606 ms; the MERGE starts the last.
+- On a quiet machine, the third build had a p99 of 2,408 ms from the start of the MERGE, and 2d38bc9f had 3,277. The later builds were not timed there.
 - Materializing 545,000 rows of 2 million took 8.5 s and about 17 s of CPU without the compiler. The load creates under 4,000 distinct partial rows a second. The shared pass was not timed.
 
 ## Limits

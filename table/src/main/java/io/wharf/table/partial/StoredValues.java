@@ -5,7 +5,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.SegmentData;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -58,7 +58,7 @@ interface StoredValues {
             VectorBuilder[] builders = new VectorBuilder[columns.size()];
             Arrays.setAll(
                     builders, index -> new VectorBuilder(columns.get(index).type(), rows.size()));
-            Map<ColumnSet, int[]> ranksBySet = new IdentityHashMap<>();
+            Map<ColumnSet, int[]> ranksBySet = new HashMap<>();
             Function<ColumnSet, int[]> findRanks = set -> {
                 int[] ranks = new int[columns.size()];
                 Arrays.setAll(ranks, index -> set.findRank(columns.get(index).id()));
