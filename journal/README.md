@@ -42,6 +42,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 ## Writes and transactions
 
 - [The CPU of an ingested row](ingest-cost.md)
+- [The roofline of a commit](ingest-roofline.md)
 - [One plan for what applications send](shared-plans.md)
 - [Point writes in every form](point-writes.md)
 - [Bulk writes: COPY and MERGE](bulk-writes.md)
