@@ -174,6 +174,30 @@ class QueryKnownIssuesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE INDEX ON stops (id)",
+                "UPDATE stops SET id = 3 WHERE id = 1",
+                "DELETE FROM stops WHERE id = 1"
+            })
+    void truncationOfAPartitionDiscardsNoConcurrentCommit(String conflictSql) throws SQLException, IOException {
+        cluster.executeSql("ingest-0", """
+    DROP TABLE IF EXISTS stops; CREATE TABLE stops (id int) PARTITION BY LIST (id);
+    CREATE TABLE all_stops PARTITION OF stops DEFAULT; INSERT INTO stops VALUES (1)""");
+        try (Connection connection = cluster.openConnection("ingest-0")) {
+            TestCluster.executeSql(connection, "BEGIN; TRUNCATE all_stops");
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY all_stops FROM STDIN", new StringReader("2\n"));
+            cluster.executeSql("ingest-0", "INSERT INTO stops VALUES (99); " + conflictSql);
+            assertThatThrownBy(() -> TestCluster.executeSql(connection, "COMMIT"))
+                    .hasMessageContaining("could not serialize");
+        }
+        assertThat(queryValue("SELECT max(id) FROM stops")).isEqualTo("99");
+    }
+
     private static String queryValue(String sql) throws SQLException {
         return queryValue(sql, Duration.ofMinutes(2));
     }

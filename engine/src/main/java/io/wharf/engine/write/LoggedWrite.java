@@ -13,6 +13,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.InsertedRows;
 import io.wharf.table.write.StatementChanges;
@@ -49,11 +50,15 @@ public final class LoggedWrite implements LoggedStatement {
     private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
 
+    /** For a block's TRUNCATE of a partition, the rows that its first run deleted. It must discard no others. */
+    private final @Nullable RowIdSet truncatedIds;
+
     /** {@code statement} has turned {@code before} into {@code after}. Without {@code keepsRun}, it retains neither and always runs again. */
     public LoggedWrite(WriteStatement statement, Workspace before, Workspace after, boolean inBlock, boolean keepsRun) {
         this.statement = statement;
         this.inBlock = inBlock;
         this.keepsRun = keepsRun;
+        this.truncatedIds = inBlock && truncatesPartition() ? findDeletedIds(before, after) : null;
         recordRun(before, after);
     }
 
@@ -85,12 +90,11 @@ public final class LoggedWrite implements LoggedStatement {
         return statement.findLastSchemaChange();
     }
 
-    /** Returns whether the statement is a TRUNCATE of one partition, which deletes its rows from the partitioned table. */
+    /** Returns whether the statement is a TRUNCATE of partitions, which deletes their rows from the partitioned table. */
     public boolean truncatesPartition() {
         return statement.getPlan().getCommand()
                         instanceof Command.RewriteTable(Command.ChangeSchema change, Write write)
                 && write.kind() == Write.Kind.DELETE
-                && change.changes().size() == 1
                 && change.changes().getFirst() instanceof SchemaChange.TruncateTable;
     }
 
@@ -116,6 +120,21 @@ public final class LoggedWrite implements LoggedStatement {
 
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
+        Workspace after = repeatChanges(before, catalogChanged);
+        if (truncatedIds != null
+                && !findDeletedIds(before, after).subtract(truncatedIds).isEmpty()) {
+            throw createConflict("Another transaction wrote to the partition that this one truncates.");
+        }
+        return after;
+    }
+
+    private RowIdSet findDeletedIds(Workspace before, Workspace after) {
+        Write write = Objects.requireNonNull(
+                CommandQueries.findWrite(statement.getPlan().getCommand()));
+        return new StatementChanges(before, after, write.table().id()).findDeletedIds();
+    }
+
+    private Workspace repeatChanges(Workspace before, boolean catalogChanged) {
         statement.resumeStatement();
         statement.getScope().checkCurrentRoles();
         Command oldCommand = statement.getPlan().getCommand();

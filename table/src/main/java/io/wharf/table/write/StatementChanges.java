@@ -56,11 +56,15 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         return written;
     }
 
+    /** Returns the ids of the row versions that the statement deleted. */
+    public RowIdSet findDeletedIds() {
+        return MaskEdits.findDeletedIds(getView(after), getView(before));
+    }
+
     /** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
     public Predicate<DatabaseState> createLivenessTest() {
         long id = tableId;
-        RowIdSet rowIds =
-                MaskEdits.findDeletedIds(getView(after), getView(before)).union(findIdsBehindStagedRows());
+        RowIdSet rowIds = findDeletedIds().union(findIdsBehindStagedRows());
         return state -> rowIds.isEmpty()
                 || (state.findTableState(id) != null
                         && state.getTableState(id).deleteIds(rowIds).isPresent());
