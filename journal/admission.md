@@ -109,6 +109,22 @@ A node with C1 alone had one core of a busy machine. 600 pgjdbc connections sent
 The queries ran once, and COPY three times. The shares are mostly noise: the capacity of COPY varied from 1,187 to 2,131 a second. Its pool bounds its delay near the threshold
 of 200 ms, and its p99 reached 300 ms in single seconds of the overload. In all four runs, a burst of 600 requests and a pause of 1 s at half of the capacity caused no refusal.
 
+## Cheap statements first
+
+2,000 pgjdbc connections sent an open loop without retries to a node with 3 cores before, and 2 after, on a busy machine. These are single runs, at different rates.
+
+| Load | Before | After | Change |
+|---|---|---|---|
+| 500 lookups/s beside an overload of 4 ms queries | 90% of the lookups refused; each refusal took 100 ms | None refused from the fifth second, p99 6 ms. The queries: 420 to 460/s, p99 117 to 143 ms, refused in 6 ms | During an overload, statements of 1 to 10 ms get their own queue, which refuses by an estimate |
+| Three times the capacity of 50 ms queries | First refusal after 5 s; waits of 11 s | Within 2 s; p99 2.5 s, then 320 ms | The slow queue began its warm-up at its first overload. It now begins with the node's load |
+| 4,500 INSERTs/s of 500 rows | 750 to 2,500/s, median 270 to 1,350 ms | 3,200 to 3,500/s, median 150 to 270 ms after the onset | `CommitAdmission` refuses before decoding |
+| 6,000 COPYs/s of 500 rows | 1,900 to 3,600/s, median 520 to 830 ms | 1,000 to 2,000/s, median 120 to 890 ms | The same. Goodput misses 90% and may have fallen; the cause was not found |
+
+With a threshold of 1 ms for both the medium queue and the recording of run times, a quarter of the lookups were still refused: outliers raise an average to the
+threshold, and shorter runs never lower it. Bursts of 2,000 lookups, 4 ms queries and COPYs had no refusal.
+
+A saturated owner can still answer 57P03, when a commit and its abort both time out.
+
 ## Not done
 
 - The wait for a core before a request is read does not count towards `statement_timeout`, and parsing, binding and execution

@@ -63,6 +63,38 @@ Neither was measured by itself.
 - The summaries of single values share differences that are sorted by the column (`KeyedChanges`). Each used to test every changed row.
 - A top-N summary stores only the sort keys and the primary key, so select lists share it. Each answer now costs a lookup of its rows.
 
+## At 20,000 queries a second
+
+The steps above ran at 500 queries/s. At 20,000 the node collapsed, because each delay caused work that prolonged it. The clients' 08006 errors
+matched the benchmark closing its own connections after the drain timeout: every node was still up.
+
+These are single runs with 5 million rows, on 7 or 8 cores of an overloaded machine. In the first three rows the node got only 2 to 7 of its cores, because `setsid` had put it in
+another scheduling group. That cost four runs to notice, but it exposed the feedback loops. From the third row on, heaps were touched in advance; from the fifth, no scans ran.
+
+| Change | Queries/s | What limited it |
+|---|---|---|
+| Before | 200 to 3,700 | A lock holder appended its own snapshot to the log, and hundreds of queries on the skipped ones each computed a difference. So did all that had waited for a build. 13,271 allocation stalls |
+| Snapshots are appended in order. A query reads only its own columns of the log. One scan builds all missing rollups | 1,500 to 5,700 | Each delayed query loaded a tiny block of boundary rows, under one lock, and created a window |
+| Blocks extend backward and are prefetched. A query whose `now()` explains its window moves nothing | 1,000 to 4,500 | CPU starvation; no conclusion |
+| The node has its cores. Moves of up to 30 s need no scan | 5,600 to 13,300 after the first 10 s | The MERGE stalled all queries |
+| A bulk difference is summed once for all windows | 6,000 to 17,000, then 0 | The client's collector. A fork loaded boundary rows for each total, for over 10 s |
+| A fork loads nothing, and takes 0.3 to 1.1 s | 14,100 to 18,700 on 7 cores; 894,024 answers checked, none wrong | CPU: about 400 µs a query |
+| The changes below | All of 12,000 from the third second and through the MERGE, on about 5 cores | |
+
+In the last profile, answers from rollups had 15% of the CPU, top-N 13%, the scans of single customers 10%, the protocol, session and scheduler 19%, and the collector 7%.
+The collector had 12% while its soft limit ignored the heap that was already committed. With 17,900 connections, the machine's limit, and 20,000 queries/s offered, the node served 10,000 to 23,000
+until the MERGE, and stalled for seconds during it. The cause of that stall was not found.
+
+A second generator, with `avg`, `FILTER`, `HAVING` and buckets of 10 s, found three more limits. With all three fixed, a cold 8-core node served 5,000 queries/s of its 1,500 unnamed statements
+from the fifth second, and from the ninth with a p99 of 4 to 46 ms in each 2 s.
+
+- Each constant of a `FILTER` was a measure, so rows had 50 of them. Its operand is now a key.
+- Such rows exceeded the assumed 160 bytes, so boundary blocks evicted each other without end.
+- A time bucket gains values for ever, so rollups that had it as a spare key outgrew their use. It is now only in the rollups that need it, and is replaced when they are half full.
+
 ## Open
 
-A cold node needs dozens of scans, one at a time, while queries wait. Each node still builds the structures of every file, and encodes every changed row.
+- `min` and `max` of a column with many values still need a summary for each statement. Candidates above a bound for each group can be added and subtracted like sums, but the
+  oldest bucket of a sliding window loses all of them, and so does `max` of an ascending column for an older snapshot. That needs a repair scan, and was not built.
+- A cold node needs about 8 s of scans, one at a time, while the queries without a rollup wait.
+- Each node builds the structures of every file, and encodes every changed row.

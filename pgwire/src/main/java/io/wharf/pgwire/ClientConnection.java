@@ -293,7 +293,11 @@ final class ClientConnection implements SessionClient {
             }
             sessionHandler.failTransaction();
             admission.paceError(error);
-            writer.writeError("ERROR", error);
+            writer.appendError("ERROR", error);
+            // A refusal shares its system call with the ReadyForQuery that follows at once.
+            if (!(error.getRetryAfter().isPositive() && (type == 'Q' || reader.isNextBufferedMessage('S')))) {
+                writer.flushMessages();
+            }
             return false;
         }
     }

@@ -97,6 +97,11 @@ final class MessageReader {
             fillBuffer(1);
             messageEnd = position;
         }
+        return isNextBufferedMessage(type);
+    }
+
+    /** Like {@link #isNextMessage}, without a read from the socket. */
+    boolean isNextBufferedMessage(char type) {
         return hasBufferedInput() && buffer[messageEnd] == type;
     }
 

@@ -181,6 +181,12 @@ final class MessageWriter {
 
     /** {@code severity} is ERROR or FATAL. */
     void writeError(String severity, WharfException error) {
+        appendError(severity, error);
+        flushMessages();
+    }
+
+    /** Like {@link #writeError}, without a flush. */
+    void appendError(String severity, WharfException error) {
         StatementMetrics.recordError(error.getSqlState());
         beginReport('E', severity, error.getSqlState().getCode(), error.getMessage());
         writeField('D', error.getDetail());
@@ -197,7 +203,6 @@ final class MessageWriter {
         }
         buffer.writeByte(0);
         endMessage();
-        flushMessages();
     }
 
     void writeNotice(String severity, String sqlStateCode, String message) {

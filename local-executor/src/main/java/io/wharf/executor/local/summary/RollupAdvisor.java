@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Learns which keys and measures the large aggregates of one table need, and decides which rollups they get. Thread-safe. */
 final class RollupAdvisor {
 
-    static final int MAX_ROLLUP_COUNT = 128;
+    static final int MAX_ROLLUP_COUNT = 192;
     static final int MAX_MEASURE_COUNT = 12;
 
     /** Fewer statements are served as well by a summary each. */
@@ -165,7 +165,7 @@ final class RollupAdvisor {
             }
         }
         rollups.addAll(designer.coverCombinations(
-                Math.min(2 * existing.size(), MAX_ROLLUP_COUNT / 2 - existing.size() - rollups.size())));
+                Math.min(2 * existing.size(), MAX_ROLLUP_COUNT / 3 - existing.size() - rollups.size())));
         return rollups;
     }
 

@@ -77,6 +77,12 @@ final class RollupCache {
                                 execution));
     }
 
+    /** Returns whether the table of {@code plan} has any rollups. */
+    boolean isActive(RollupPlan plan, Execution execution) {
+        TableRollups table = tables.getIfPresent(createKey(plan.source(), execution));
+        return table != null && table.isActive();
+    }
+
     boolean hasRollup(RollupPlan plan, Execution execution) {
         TableRollups table = tables.getIfPresent(createKey(plan.source(), execution));
         try {

@@ -44,7 +44,7 @@ record SummarizedAggregate(
                         shape.joins() == null ? layout : shape.joins().layout()),
                 MAX_GROUP_COUNT,
                 execution,
-                cause -> recordLargeScan(cause, triesPartial));
+                cause -> recordLargeScan(cause, triesPartial, execution));
         if (request == null) {
             return scan.execute(execution);
         }
@@ -77,8 +77,13 @@ record SummarizedAggregate(
                 : cache.getRollups().recordMiss(rollupPlans, request, cost);
     }
 
-    private void recordLargeScan(SummaryRequest.ScanCause cause, boolean hasTriedPartial) {
-        if (partial != null) {
+    private void recordLargeScan(SummaryRequest.ScanCause cause, boolean hasTriedPartial, Execution execution) {
+        // A rollup serves all values of an equality for all statements.
+        if (partial != null
+                && (cause != SummaryRequest.ScanCause.FIRST_BUILD
+                        || rollupPlans.isEmpty()
+                        || layout.calls().stream().anyMatch(call -> !RollupMeasure.supportsCall(call))
+                        || !cache.getRollups().isActive(rollupPlans.getFirst(), execution))) {
             partial.recordLargeScan(cause);
             if (cause == SummaryRequest.ScanCause.DIMENSION_CHANGE && !hasTriedPartial) {
                 throw new RestartException();

@@ -95,6 +95,10 @@ final class TableRollups {
                 + branches.stream().mapToLong(RollupTotals::getSizeBytes).sum();
     }
 
+    boolean isActive() {
+        return !branches.isEmpty();
+    }
+
     boolean isUnused() {
         return branches.isEmpty() && lastMissSeconds < SummaryCache.getClockSeconds() - SummaryCache.EXPIRY_SECONDS;
     }
