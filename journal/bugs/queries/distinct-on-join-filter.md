@@ -38,3 +38,5 @@ We read these parts of DuckDB 2.0.0's `src/optimizer`, and compared a query for 
 `subquery_comparisons.sql` of `DifferentialTest` has the two new cases.
 
 DuckDB 2.0.1 fixed `join_filter_pushdown`, and it is [enabled again](../../ad-hoc-queries.md#join-filters).
+A model-run tester then found no difference from PostgreSQL in 9,041 generated joins. Two upstream reports remain. A join on `k::int::bigint` can skip an
+out-of-range row instead of failing, which six queries did not reproduce in Wharf. A parallel Bloom filter undercounted in DuckDB 1.5.2; no fix was found, and its data set was not run.

@@ -19,8 +19,10 @@ final class QuantileSketch implements Sketch {
     private final KllLongsSketch sketch = KllLongsSketch.newHeapInstance(LEVEL_CAPACITY);
 
     static double estimateQuantile(byte[] serializedSketch, double fraction) {
-        return Double.longBitsToDouble(
-                flipNegativeBits(decodeSketch(serializedSketch).getQuantile(fraction)));
+        KllLongsSketch decoded = decodeSketch(serializedSketch);
+// The middle of the row that percentile_disc selects, so that the library's rounding cannot select its neighbor.
+double rank = Math.max(0, Math.ceil(fraction * decoded.getN()) - 0.5) / decoded.getN();
+return Double.longBitsToDouble(flipNegativeBits(decoded.getQuantile(rank)));
     }
 
     @Override
