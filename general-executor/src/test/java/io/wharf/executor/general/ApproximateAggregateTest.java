@@ -64,7 +64,8 @@ class ApproximateAggregateTest {
                 unnest('{0,0.125,0.3,0.5,0.8,1}'::float8[]) f GROUP BY f ORDER BY f""";
         assertThat(database.runQuery(sql.formatted("approx_percentile(x, f)")))
                 .isEqualTo(database.runQuery(sql.formatted("percentile_disc(f) WITHIN GROUP (ORDER BY x)")));
-assertThat(database.runQuery("SELECT approx_percentile(i, 0.55) FROM generate_series(1, 100) i")).isEqualTo("56");
+        assertThat(database.runQuery("SELECT approx_percentile(i, 0.55) FROM generate_series(1, 100) i"))
+                .isEqualTo("56");
     }
 
     @Test

@@ -20,9 +20,10 @@ final class QuantileSketch implements Sketch {
 
     static double estimateQuantile(byte[] serializedSketch, double fraction) {
         KllLongsSketch decoded = decodeSketch(serializedSketch);
-// The middle of the row that percentile_disc selects, so that the library's rounding cannot select its neighbor.
-double rank = Math.max(0, Math.ceil(fraction * decoded.getN()) - 0.5) / decoded.getN();
-return Double.longBitsToDouble(flipNegativeBits(decoded.getQuantile(rank)));
+        // The middle of the row that percentile_disc selects, so that the library's rounding cannot select its
+        // neighbor.
+        double rank = Math.max(0, Math.ceil(fraction * decoded.getN()) - 0.5) / decoded.getN();
+        return Double.longBitsToDouble(flipNegativeBits(decoded.getQuantile(rank)));
     }
 
     @Override
