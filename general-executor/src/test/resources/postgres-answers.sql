@@ -301,6 +301,16 @@ select decode('4142','hex')
 --> [\x4142]
 select sha256('a')
 --> [\xca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bb]
+select crc32('')
+--> [0]
+select crc32('123456789')
+--> [3421780262]
+select crc32('\xffffffff')
+--> [4294967295]
+select crc32(null) is null
+--> [t]
+select sum(crc32(convert_to('é' || nullif(g, 7), 'UTF8'))) from generate_series(1, 5000) g
+--> [11096135736693]
 select convert_from('\x41','UTF8')
 --> [A]
 select substring('\x010203'::bytea,2,1)

@@ -51,6 +51,7 @@ SELECT substring(t, -1, 3), substring(t, 0), substring(t, 2, 100), left(t, -1), 
 SELECT substring(t, 1, -1) FROM samples;
 SELECT format('%s-%I-%L %5s|%-5s|', t, coalesce(v, 'x'), d2, i2, b), concat(b, f8, d, NULL, ia), concat_ws(',', t, i4, tz), t || i4, b || t FROM samples;
 SELECT upper(t), lower(t), initcap(t), reverse(t), lpad(t, 5, 'xy'), rpad(t, 2), btrim(t, 'ae'), translate(t, 'abc', 'x'), replace(t, '', 'x'), ascii(t), md5(t), repeat(t, -1) FROM samples;
+SELECT crc32(convert_to(t, 'UTF8')), crc32(''), crc32('123456789'), crc32('\xffffffff'), crc32(NULL) FROM samples;
 SELECT date_trunc('month', d), date_trunc('week', ts), date_trunc('quarter', tz), date_trunc('decade', ts), date_trunc('day', iv) FROM ordinary;
 SELECT d + 1, d - 1, d + iv, d + tm, ts - iv, tz + iv, ts - timestamp '2020-01-01', tm + iv, tm - time '12:00', age(ts, '2020-01-31'), iv / 2, iv * 1.5, -iv FROM ordinary;
 SELECT d + interval '1 month', d + interval '1 year', d - interval '1 day', (d + interval '1 month')::date FROM samples;

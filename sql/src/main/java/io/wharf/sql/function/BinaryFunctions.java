@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.zip.CRC32;
 
 /** The functions of bytea: lengths, digests and encodings. */
 final class BinaryFunctions {
@@ -45,6 +46,9 @@ final class BinaryFunctions {
             registry.define("sha" + bits + "(bytea) -> bytea")
                     .withJava(call -> computeDigest("SHA-" + bits, call.getBytes(0)));
         }
+        registry.define("crc32(bytea) -> int8")
+                .withFailureRule(FailureRule.LEAKPROOF)
+                .withJava(call -> computeCrc32(call.getBytes(0)));
         registry.define("encode(bytea, text) -> text")
                 .withJava(call -> isHex(call.getText(1))
                         ? HexFormat.of().formatHex(call.getBytes(0))
@@ -67,6 +71,12 @@ final class BinaryFunctions {
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("the JDK lacks the digest " + algorithm, exception);
         }
+    }
+
+    private static long computeCrc32(byte[] bytes) {
+        CRC32 checksum = new CRC32();
+        checksum.update(bytes);
+        return checksum.getValue();
     }
 
     private static boolean isHex(String format) {
