@@ -14,6 +14,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>
