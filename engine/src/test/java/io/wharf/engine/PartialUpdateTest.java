@@ -195,6 +195,25 @@ class PartialUpdateTest extends EngineTestBase {
     }
 
     @Test
+    void rejectsAnUpsertThatProposesNullForARequiredGeneratedColumn() {
+        for (String columns : List.of("c7 int", formatColumns("c# int", ", "))) {
+            local.execute("DROP TABLE parcels");
+            local.execute(
+                    "CREATE TABLE parcels (id int PRIMARY KEY, a int, g int NOT NULL GENERATED ALWAYS AS (a + 1) STORED, %s)"
+                            .formatted(columns));
+            local.execute("INSERT INTO parcels (id, a) VALUES (1, 1)");
+            String upsert = "INSERT INTO parcels (id, a) VALUES (1, %s) ON CONFLICT (id) DO UPDATE SET c7 = 1";
+
+            for (String suffix : List.of("", " WHERE false", " RETURNING g")) {
+                assertThat(local.expectError(upsert.formatted("NULL") + suffix, "23502"))
+                        .hasMessageContaining("\"g\"");
+            }
+            local.execute(upsert.formatted("5"));
+            assertThat(local.query("SELECT a, g, c7 FROM parcels")).containsExactly("1|2|1");
+        }
+    }
+
+    @Test
     void inheritsTheRequiredColumnsOfAnUpsertAndChecksTheirProposedValues() {
         local.execute("DROP TABLE parcels");
         local.execute(

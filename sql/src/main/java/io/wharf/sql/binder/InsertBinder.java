@@ -338,6 +338,12 @@ final class InsertBinder {
                                             .toList(),
                                     guardValue(writesRow, updatedRow.get(index))));
         }
+        // A generated value that is computed from the updated row would replace the proposed NULL.
+        violations.forEach((index, violation) -> {
+            if (table.columns().get(index).generation() != null) {
+                target.skipGeneration(violation);
+            }
+        });
         Expression address = WriteTarget.getAddress(scan);
         if (keepsKey || KeyAnalysis.selectPrimaryKey(table, updatedRow).equals(keys.targetKeys())) {
             // In a partial row, a NULL stands for the old value. So a row that violates NOT NULL reaches the writer as

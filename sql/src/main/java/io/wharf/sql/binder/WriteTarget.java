@@ -60,6 +60,7 @@ final class WriteTarget {
     private final TableSyntax.@Nullable Alias alias;
     private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
     private Map<Integer, Expression> inheritedValues = Map.of();
+    private final List<Expression.When> generationExemptions = new ArrayList<>();
     private boolean keepsUniqueKeys;
 
     private final List<Expression> namedValues = new ArrayList<>();
@@ -357,9 +358,15 @@ final class WriteTarget {
                 projection.build(), fields.stream().map(Field::name).toList(), outputs);
     }
 
+    /** Keeps the given values of the generated columns in the rows for which {@code condition} is true. */
+    void skipGeneration(Expression condition) {
+        generationExemptions.add(new Expression.When(condition, Expressions.FALSE));
+    }
+
     private RowChange addGeneratedValues(RowChange change) {
+        Expression isComputed = selectValue(generationExemptions, change.insertsRow());
         BoundQuery rows = new GeneratedColumns(context, table)
-                .computeValues(new BoundQuery(change.input(), List.of(), change.newRow()), change.insertsRow());
+                .computeValues(new BoundQuery(change.input(), List.of(), change.newRow()), isComputed);
         return new RowChange(
                 rows.input(), change.deletedAddress(), change.insertsRow(), change.oldRow(), rows.outputs());
     }
