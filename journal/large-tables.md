@@ -77,3 +77,14 @@ Latencies are p99 in ms from the start of the MERGE. All three miss their target
 The three printed rejections say "no snapshot that is recent enough has this answer". The first guess, stale reads under overload, was wrong.
 A repetition at 0.7x rejected 14 of 57,068, and the printed ones asked for a customer's rows of the oldest day that the checker indexes. That index dropped all but the newest
 20 million rows as ingest advanced, while the queries kept their first range. It now retains what they can reach, and the same run rejected none of 66,559.
+
+## On idle cores
+
+The same three workloads, one run for each commit. The commits differ in [cold reads](cold-reads.md), [partial rows](partial-rows.md), [rollups](rollups.md) and more, so no gain is that of one change.
+A cell has the p99 in ms of ingest and of the dashboards. No checked answer was wrong.
+
+| Workload | 2d38bc9f | 0d8a9efc | 2d30b73d |
+|---|---|---|---|
+| Large | 9,634; 19,137, with 17,492 misses | 2,343; 13,238, with 1,211 misses | 248; 236, without a miss |
+| Wide | 3,277; 5.3 | 2,408; 7.1 | 63; 5.6, over 40 s instead of 10 |
+| 5,000 statements | 23; 23,724, with 269,534 misses | 71; 23,986, on a contended host | 27; 10,551, with 212 misses |
