@@ -6,6 +6,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -22,10 +23,12 @@ public final class Catalog {
     private static final String PINS_PREFIX = "catalog/pins/";
     private static final String ACCESS_POLICY_KEY = "catalog/access-policy";
 
+    private final ObjectStore store;
     private final JsonObjects objects;
     private final TopologyStore topologies;
 
     public Catalog(ObjectStore store) {
+        this.store = store;
         this.objects = new JsonObjects(store);
         this.topologies = new TopologyStore(store);
     }
@@ -103,5 +106,15 @@ public final class Catalog {
     /** Encodes {@code name} in hexadecimal, so that user input cannot address another key. */
     static String createKey(String prefix, String name) {
         return prefix + BaseEncoding.base16().lowerCase().encode(name.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** See {@link TaskAttempts#listSuspensions}. */
+    public List<String> listSuspendedTasks() {
+        return TaskAttempts.listSuspensions(store);
+    }
+
+    /** See {@link TaskAttempts#deleteExpiredRecords}. */
+    public void deleteExpiredTaskRecords() {
+        TaskAttempts.deleteExpiredRecords(store);
     }
 }

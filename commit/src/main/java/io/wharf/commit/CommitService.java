@@ -8,6 +8,7 @@ import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeChooser;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.TaskAttempts;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.StateLimit;
@@ -79,11 +80,14 @@ public final class CommitService implements AutoCloseable {
     private final LeaseTransfers leaseTransfers;
     private final NodeTasks tasks;
     private final Prefetcher prefetcher;
+    private final TaskAttempts taskAttempts;
 
     private CommitService(NodeAddress address, CommitEnvironment environment, RpcServer server) {
         this.catalog = new Catalog(environment.store());
         this.server = server;
         Membership membership = new Membership(catalog, address, environment, executor);
+        this.taskAttempts = new TaskAttempts(
+                environment.store(), membership::getNode, membership::getTopology, environment.ticker());
         Peers peers = new Peers(environment);
         Replicas replicas = new Replicas(catalog, membership, environment, executor);
         this.prefetcher = new Prefetcher(replicas, environment, executor);
@@ -221,6 +225,11 @@ public final class CommitService implements AutoCloseable {
 
     public NodeRecord getNode() {
         return node.membership().getNode();
+    }
+
+    /** Returns what this node's background tasks run through, so that none ends one node after another. */
+    public TaskAttempts getTaskAttempts() {
+        return taskAttempts;
     }
 
     /** Returns the cached topology, which is normally at most a second old. */

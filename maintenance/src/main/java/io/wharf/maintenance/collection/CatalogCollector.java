@@ -41,6 +41,7 @@ final class CatalogCollector {
         }
         if (topology.revision() != collectedRevision) {
             catalog.deleteUnusedTopologyBases();
+            catalog.deleteExpiredTaskRecords();
             collectedRevision = topology.revision();
         }
     }

@@ -1,6 +1,7 @@
 package io.wharf.maintenance.compaction;
 
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.TaskAttempts;
 import io.wharf.commit.CommitService;
 import io.wharf.common.WharfException;
 import java.util.HashMap;
@@ -24,10 +25,12 @@ public final class Compactor implements AutoCloseable {
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
     private final RewriteFailures failures;
+    private final TaskAttempts attempts;
 
     public Compactor(CommitService commitService, RewriteFailures failures) {
         this.failures = failures;
         this.commitService = commitService;
+        this.attempts = commitService.getTaskAttempts();
     }
 
     /** Starts the tasks that are due in {@code databases}, given their {@code latestVersions} by name. */
@@ -49,7 +52,8 @@ public final class Compactor implements AutoCloseable {
                                         compactionPool,
                                         indexPool,
                                         materializationPool,
-                                        failures))
+                                        failures,
+                                        attempts))
                         .scheduleWork(latestVersion);
             } catch (WharfException exception) {
                 LOG.debug("cannot inspect database {}: {}", database.name(), exception.getMessage());

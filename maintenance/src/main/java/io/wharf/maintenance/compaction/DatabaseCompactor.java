@@ -2,6 +2,7 @@ package io.wharf.maintenance.compaction;
 
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
+import io.wharf.catalog.TaskAttempts;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
@@ -46,7 +47,16 @@ final class DatabaseCompactor {
         FLUSH,
         COMPACT,
         MATERIALIZE,
-        INDEX
+        INDEX;
+
+        String describeTask() {
+            return switch (this) {
+                case SEAL, FLUSH -> "a flush";
+                case COMPACT -> "a compaction";
+                case MATERIALIZE -> "a materialization";
+                case INDEX -> "an index build";
+            };
+        }
     }
 
     /** What a running task excludes others from: the chunk whose first row has {@code id}, the index layout with it, or else the table. */
@@ -101,6 +111,7 @@ final class DatabaseCompactor {
     private final RewritePool indexPool;
     private final RewritePool materializationPool;
     private final RewriteFailures failures;
+    private final TaskAttempts attempts;
     private final Ticker ticker;
     private final ClusterFormat clusterFormat;
     private final long maxTailBytes;
@@ -120,7 +131,9 @@ final class DatabaseCompactor {
             RewritePool compactionPool,
             RewritePool indexPool,
             RewritePool materializationPool,
-            RewriteFailures failures) {
+            RewriteFailures failures,
+            TaskAttempts attempts) {
+        this.attempts = attempts;
         this.failures = failures;
         this.database = database;
         this.policy =
@@ -186,7 +199,7 @@ final class DatabaseCompactor {
                 startTask(
                         List.of(MATERIALIZE_KEY),
                         progress,
-                        () -> rewriteSegments(materializationPool, tableId, policy::chooseMaterialization));
+                        () -> rewriteSegments(TaskKind.MATERIALIZE, tableId, policy::chooseMaterialization));
             }
             progress.nextPartialInspectionNanos = startNanos + PARTIAL_INSPECTION_FACTOR * (ticker.read() - startNanos);
         }
@@ -205,7 +218,8 @@ final class DatabaseCompactor {
                     && sumSizeBytes(settled.getTail()) > maxTailBytes * TAIL_PRESSURE_FRACTION / tables.size()) {
                 progress.settled = null;
             }
-            startTask(List.of(COMPACT_KEY), progress, () -> rewriteSegments(compactionPool, tableId, chooseCompaction));
+            startTask(
+                    List.of(COMPACT_KEY), progress, () -> rewriteSegments(TaskKind.COMPACT, tableId, chooseCompaction));
         }
     }
 
@@ -229,7 +243,8 @@ final class DatabaseCompactor {
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
             new IndexMaintenance(snapshot.getState(), tableId)
                     .findNextStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST)
-                    .ifPresent(step -> commitChanges(indexPool.writeFiles(step)));
+                    .ifPresent(step -> commitChanges(indexPool.writeFiles(recordAttempts(
+                            new TaskKey(TaskKind.INDEX, layoutId), snapshot.getState(), tableId, step))));
         } catch (WharfException exception) {
             // A compaction has replaced a source, or the session that created the index has done the same step.
             if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
@@ -252,7 +267,7 @@ final class DatabaseCompactor {
                         run.stream().map(DatabaseCompactor::createFlushKey).toList(),
                         progress,
                         () -> rewriteSegments(
-                                flushPool,
+                                TaskKind.FLUSH,
                                 tableId,
                                 current -> current.getTail().stream()
                                         .filter(chunk ->
@@ -314,14 +329,8 @@ final class DatabaseCompactor {
             return;
         }
         keys.forEach(key -> progress.blockedUntilNanos.put(key, Long.MAX_VALUE));
-        RewritePool pool = switch (kind) {
-            case SEAL, FLUSH -> flushPool;
-            case COMPACT -> compactionPool;
-            case MATERIALIZE -> materializationPool;
-            case INDEX -> indexPool;
-        };
         boolean backsOff = kind != TaskKind.SEAL && kind != TaskKind.FLUSH;
-        pool.startTask(() -> {
+        getPool(kind).startTask(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
             try {
@@ -330,6 +339,9 @@ final class DatabaseCompactor {
                     progress.fullStorageDelayNanos = RETRY_DELAY.toNanos();
                 }
             } catch (RuntimeException exception) {
+                if (TaskAttempts.isSuspension(exception)) {
+                    return;
+                }
                 if (backsOff && lacksSpace(exception)) {
                     delayNanos = progress.fullStorageDelayNanos;
                     progress.fullStorageDelayNanos =
@@ -348,11 +360,31 @@ final class DatabaseCompactor {
         });
     }
 
-    /** Returns whether a compaction did not fit in storage, or its row id sets in the owner's heap. */
+    private RewritePool getPool(TaskKind kind) {
+        return switch (kind) {
+            case SEAL, FLUSH -> flushPool;
+            case COMPACT -> compactionPool;
+            case MATERIALIZE -> materializationPool;
+            case INDEX -> indexPool;
+        };
+    }
+
+    /** Returns {@code writer} as a task that is suspended if it ends nodes. {@code key} has its first input row id, or its index layout. */
+    private Supplier<TransactionChanges> recordAttempts(
+            TaskKey key, DatabaseState state, long tableId, Supplier<TransactionChanges> writer) {
+        TableDefinition table = state.getTable(tableId).getDefinition();
+        String name = "%s/%d-%s-%d".formatted(database.getId(), tableId, key.kind(), key.id());
+        String description = "%s of table %s.%s in database %s"
+                .formatted(key.kind().describeTask(), table.schemaName(), table.name(), database.getName());
+        return () -> attempts.runTask(name, description, writer);
+    }
+
+    /** Returns whether a task did not fit in storage or in this node's heap, or its row id sets in the owner's heap. */
     private static boolean lacksSpace(RuntimeException failure) {
         return Throwables.getRootCause(failure) instanceof StoreFullException
                 || (failure instanceof WharfException refusal
-                        && refusal.getSqlState() == SqlState.INSUFFICIENT_RESOURCES);
+                        && (refusal.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+                                || refusal.getSqlState() == SqlState.OUT_OF_MEMORY));
     }
 
     private boolean isBlocked(TaskKey key, TableProgress progress) {
@@ -360,15 +392,14 @@ final class DatabaseCompactor {
     }
 
     /** Rewrites what {@code chooseInputs} selects in the newest state. Returns whether that was a purge of one file. */
-    private boolean rewriteSegments(
-            RewritePool pool, long tableId, Function<TableSnapshot, List<Segment>> chooseInputs) {
-        PreparedRewrite rewrite = prepareRewrite(tableId, chooseInputs, pool.equals(materializationPool));
+    private boolean rewriteSegments(TaskKind kind, long tableId, Function<TableSnapshot, List<Segment>> chooseInputs) {
+        PreparedRewrite rewrite = prepareRewrite(tableId, chooseInputs, kind);
         if (rewrite == null) {
             return false;
         }
         try {
             long startNanos = ticker.read();
-            TransactionChanges changes = pool.writeFiles(rewrite.writer);
+            TransactionChanges changes = getPool(kind).writeFiles(rewrite.writer);
             commitChanges(changes);
             LOG.debug(
                     "rewrote segments of table {} in database {} as {} files in {} ms",
@@ -385,7 +416,7 @@ final class DatabaseCompactor {
     }
 
     private @Nullable PreparedRewrite prepareRewrite(
-            long tableId, Function<TableSnapshot, List<Segment>> chooseInputs, boolean materializes) {
+            long tableId, Function<TableSnapshot, List<Segment>> chooseInputs, TaskKind kind) {
         try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
             DatabaseState state = snapshot.getState();
             boolean exists = state.getCatalog().getRelations().stream().anyMatch(relation -> relation.id() == tableId);
@@ -393,9 +424,13 @@ final class DatabaseCompactor {
             return inputs.isEmpty()
                     ? null
                     : new PreparedRewrite(
-                            materializes
-                                    ? Changes.prepareMaterialization(state, tableId, inputs)
-                                    : Changes.prepareRewrite(state, tableId, inputs),
+                            recordAttempts(
+                                    new TaskKey(kind, inputs.getFirst().data().getFirstRowId()),
+                                    state,
+                                    tableId,
+                                    kind == TaskKind.MATERIALIZE
+                                            ? Changes.prepareMaterialization(state, tableId, inputs)
+                                            : Changes.prepareRewrite(state, tableId, inputs)),
                             inputs.size() == 1 && inputs.getFirst().data() instanceof DataFile,
                             snapshot.detachPin());
         }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param databasesError why {@code databases} is empty, if the catalog could not be read
  * @param zoneRisks a sentence for each zone whose loss would stop storage or a group
+ * @param suspendedTasks a sentence for each background task that no node runs, because nodes have exited during it
  */
 public record StatusReport(
         String user,
@@ -38,7 +39,8 @@ public record StatusReport(
         List<NodeEntry> nodes,
         List<DatabaseEntry> databases,
         @Nullable String databasesError,
-        List<String> zoneRisks) {
+        List<String> zoneRisks,
+        List<String> suspendedTasks) {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
     private static final int MAX_TIMEOUT_COUNT = 8;
 
@@ -82,7 +84,7 @@ public record StatusReport(
                             : CompletableFuture.supplyAsync(
                                     () -> MonitoringServer.probeState(node.host(), node.httpPort()), threads));
         }
-        ClusterStatus status = new ClusterStatus(List.of(), List.of());
+        ClusterStatus status = new ClusterStatus(List.of(), List.of(), List.of());
         Set<Integer> excludedNodes = Set.of();
         List<String> zoneRisks = List.of();
         String databasesError = "no storage majority is available";
@@ -130,7 +132,8 @@ public record StatusReport(
                 nodes,
                 status.databases().stream().map(StatusReport::describeDatabase).toList(),
                 databasesError,
-                zoneRisks);
+                zoneRisks,
+                status.suspendedTasks());
     }
 
     /** On a busy machine this process is slow itself, so it waits beyond the timeout while the compute nodes may have storage. */
@@ -183,6 +186,7 @@ public record StatusReport(
                 .forEach(entry -> text.append(entry.state.describeProblem(entry.node.id()))
                         .append('\n'));
         zoneRisks.forEach(risk -> text.append(risk).append('\n'));
+        suspendedTasks.forEach(task -> text.append(task).append('\n'));
         if (databasesError != null) {
             return text + "\nThe databases are unknown: " + databasesError;
         }
