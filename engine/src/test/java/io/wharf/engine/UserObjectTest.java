@@ -95,7 +95,8 @@ class UserObjectTest extends AccessTestBase {
         local.execute(refreshSql);
         assertThat(second.queryValue("TABLE own.totals")).isEqualTo("1");
         local.execute("CREATE POLICY q ON accounts USING (current_user = 'admin')");
-        local.expectError(refreshSql, "0A000");
+        local.execute(refreshSql);
+        assertThat(second.queryValue("TABLE own.totals")).isEqualTo("1");
         first.execute(refreshSql);
     }
 

@@ -40,8 +40,10 @@ public final class SessionAccess {
     private final String groupName;
     private final Predicate<String> temporarySchemaFilter;
     private final SessionDatabase snapshots;
-    /** After SET ROLE, the access of the user who logged in. Otherwise null. */
+    /** After SET ROLE, or for an owner's expressions, the access of the user who logged in. Otherwise null. */
     private final @Nullable SessionAccess login;
+    /** Whether this is a result of {@link #createOwnerAccess}. */
+    private final boolean isOwnerAccess;
     /** The session ends with its role, even if another role takes the name. */
     private final String roleId;
 
@@ -63,6 +65,7 @@ public final class SessionAccess {
             Predicate<String> temporarySchemaFilter) {
         this.policies = policies;
         this.login = null;
+        this.isOwnerAccess = false;
         this.snapshots = snapshots;
         this.database = Securable.createForDatabase(
                 snapshots.getDatabase().getId(), snapshots.getDatabase().getName());
@@ -81,16 +84,17 @@ public final class SessionAccess {
         snapshots.acquireSnapshot(true).close();
     }
 
-    private SessionAccess(SessionAccess login, Role role) {
+    private SessionAccess(SessionAccess login, AccessPolicy policy, Role role, boolean isOwnerAccess) {
         this.login = login;
+        this.isOwnerAccess = isOwnerAccess;
         this.policies = login.policies;
         this.snapshots = login.snapshots;
         this.database = login.database;
         this.groupName = login.groupName;
-        this.temporarySchemaFilter = login.temporarySchemaFilter;
+        this.temporarySchemaFilter = isOwnerAccess ? _ -> false : login.temporarySchemaFilter;
         this.predatesMigration = login.predatesMigration;
         this.roleId = role.id();
-        this.principal = new Principal(login.principal.getPolicy(), role.name(), login.principal.getRoleName());
+        this.principal = new Principal(policy, role.name(), login.principal.getRoleName());
         // A snapshot that is already open may predate the user's membership, so it counts as taken without rights.
         this.snapshotPrincipal = new Principal(AccessPolicy.EMPTY, role.name());
     }
@@ -105,7 +109,39 @@ public final class SessionAccess {
                 .findRole(roleName)
                 .orElseThrow(() -> GrantEditor.createUndefined(SqlState.INVALID_PARAMETER_VALUE, "role", roleName));
         requireMembership(user, roleName, role.id());
-        return role.id().equals(roleId) ? this : new SessionAccess(this, role);
+        return role.id().equals(roleId) ? this : new SessionAccess(this, user.getPolicy(), role, false);
+    }
+
+    /**
+     * Returns the rights with which this session runs the expressions of {@code relation} for its owner, who needs no right to connect
+     * and has none on the session's temporary objects. A relation without a stored owner is the session's or a superuser's, and gets this access.
+     */
+    public SessionAccess createOwnerAccess(RelationDefinition relation, SchemaCatalog catalog) {
+        Principal user = getPrincipal();
+        String ownerId = isTemporary(relation.schemaName())
+                ? null
+                : database.getRelation(catalog, relation)
+                        .getAccessList(user.getPolicy())
+                        .owner();
+        if (ownerId == null) {
+            return this;
+        }
+        Principal owner = user.findOtherPrincipal(ownerId)
+                .or(() -> getCurrentPrincipal().findOtherPrincipal(ownerId))
+                .orElseThrow(() ->
+                        Principal.createDenial("the owner of relation %s has been dropped".formatted(relation.name())));
+        SessionAccess access = new SessionAccess(
+                login == null ? this : login,
+                owner.getPolicy(),
+                RoleEditor.getRole(owner.getPolicy(), owner.getRoleName()),
+                true);
+        if (ownerId.equals(roleId)) {
+            access.snapshotPrincipal = snapshotPrincipal;
+        } else if (user.isSuperuser()) {
+            // The owner has not chosen the snapshot.
+            access.snapshotPrincipal = owner;
+        }
+        return access;
     }
 
     private static void requireMembership(Principal user, String roleName, String roleId) {
@@ -159,6 +195,7 @@ public final class SessionAccess {
             }
         }
         if (user.isSuperuser()
+                && CommandQueries.findRefreshedView(statement.command()) == null
                 && (statement.viewSourceIds().isEmpty()
                         || CommandQueries.listPlans(statement.command()).isEmpty())) {
             return;
@@ -333,7 +370,13 @@ public final class SessionAccess {
     private Principal adoptPolicy(AccessPolicy policy) {
         if (login != null && !policy.equals(principal.getPolicy())) {
             Principal user = login.adoptPolicy(policy);
-            requireMembership(user, principal.getRoleName(), roleId);
+            if (!isOwnerAccess) {
+                requireMembership(user, principal.getRoleName(), roleId);
+            } else if (policy.findRole(principal.getRoleName())
+                    .filter(role -> role.id().equals(roleId))
+                    .isEmpty()) {
+                throw Principal.createDenial("role \"%s\" has been dropped".formatted(principal.getRoleName()));
+            }
             principal = new Principal(policy, principal.getRoleName(), user.getRoleName());
         } else if (!policy.equals(principal.getPolicy())) {
             Principal candidate = new Principal(policy, principal.getRoleName());

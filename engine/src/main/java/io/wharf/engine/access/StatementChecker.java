@@ -26,16 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the privileges that a bound statement needs, and requires them of one principal. */
 final class StatementChecker {
-    private static final Set<String> USER_DEPENDENT_FUNCTIONS = Set.of(
-            "current_user",
-            "current_role",
-            "user",
-            "nextval",
-            "setval",
-            "set_config",
-            "pg_cancel_backend",
-            "pg_terminate_backend");
-
     private final Principal principal;
     private final SessionAccess session;
     private final SchemaCatalog catalog;
@@ -60,18 +50,23 @@ final class StatementChecker {
     }
 
     void checkStatement(BoundStatement statement) {
-        if (statement.command() instanceof Command.RewriteTable(var _, Write insert)
-                && insert.table().isMaterializedView()
-                && !isDirectOwner(insert.table())
-                && CommandQueries.callsFunction(insert, USER_DEPENDENT_FUNCTIONS)) {
-            throw WharfException.createUnsupported(
-                            "a refresh that depends on the current user, by another role than the owner,")
-                    .withHint("Use SET ROLE.");
+        if (!principal.isSuperuser()) {
+            checkChanges(statement);
         }
-        if (principal.isSuperuser()) {
-            checkViewOwners(statement);
+        TableDefinition refreshed = CommandQueries.findRefreshedView(statement.command());
+        if (refreshed == null) {
+            checkReads(statement);
             return;
         }
+        if (objects.hasChangedOwner(refreshed.id())) {
+            // The policies were selected for the owner in the snapshot.
+            throw createConflict(refreshed);
+        }
+        SessionAccess owner = session.createOwnerAccess(refreshed, catalog);
+        new StatementChecker(owner.getPrincipal(), owner, objects).checkReads(statement);
+    }
+
+    private void checkChanges(BoundStatement statement) {
         Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(statement.command());
         List<Write> writes = CommandQueries.listWrites(statement.command());
         if (schemaChange != null) {
@@ -92,12 +87,24 @@ final class StatementChecker {
                 requireColumnPrivilege(principal, table, Privilege.UPDATE, Set.of());
             }
         }
+    }
+
+    private void checkReads(BoundStatement statement) {
+        if (principal.isSuperuser()) {
+            checkViewOwners(statement);
+            return;
+        }
+        TableDefinition refreshed = CommandQueries.findRefreshedView(statement.command());
         checkRowSecurity(statement);
         statement.literalSchemaNames().forEach(name -> requireSchemaPrivilege(principal, name, Privilege.USAGE));
         for (RelationDefinition relation : statement.scannedRelations()) {
-            requireSchemaUsage(relation);
-            checkRead(principal, relation, statement);
-            checkDroppedColumns(relation, statement);
+            if (refreshed != null && relation instanceof ViewDefinition view && view.id() == refreshed.id()) {
+                checkViewSources(view, statement);
+            } else {
+                requireSchemaUsage(relation);
+                checkRead(principal, relation, statement);
+                checkDroppedColumns(relation, statement);
+            }
             if (relation instanceof ViewDefinition view
                     && hasChangedDefinition(view)
                     && !wasReadable(view, statement)) {
@@ -300,12 +307,15 @@ final class StatementChecker {
         checkRead(reader, RelationUses.STATEMENT_ID, relation, statement);
     }
 
-    /** A view reads its relations with the privileges of its owner, unless it has the option security_invoker. */
     private void checkRead(Principal reader, long viewId, RelationDefinition relation, BoundStatement statement) {
         requireUse(reader, viewId, relation, Privilege.SELECT, statement);
-        if (!(relation instanceof ViewDefinition view)) {
-            return;
+        if (relation instanceof ViewDefinition view) {
+            checkViewSources(view, statement);
         }
+    }
+
+    /** A view reads its relations with the privileges of its owner, unless it has the option security_invoker. */
+    private void checkViewSources(ViewDefinition view, BoundStatement statement) {
         if (!statement.uses().policySelections().isEmpty()
                 && (objects.isChangedConcurrently(view) || objects.hasChangedOwner(view.id()))) {
             // The policies were selected for the view's reader in the snapshot.

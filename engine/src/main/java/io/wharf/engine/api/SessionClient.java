@@ -22,6 +22,14 @@ public interface SessionClient {
     /** Throws 53000 if the node is too busy for the statement with the text {@code sql}, which reads or writes. */
     default void admitStatement(String sql) {}
 
+    /**
+     * Returns whether the session runs the expressions of roles that it does not trust, under SET ROLE. They then cannot change the
+     * session: what {@code set_config} and {@code nextval} record ends with the statement, and a change of the role is 42501.
+     */
+    default boolean isolatesExpressions() {
+        return false;
+    }
+
     /** Reports the value of a setting that the protocol tracks, such as {@code TimeZone}. */
     void reportSetting(String name, String value);
 

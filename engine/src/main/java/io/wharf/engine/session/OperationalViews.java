@@ -9,6 +9,7 @@ import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
+import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.access.Visibility;
 import io.wharf.engine.settings.Settings;
 import io.wharf.table.DataFile;
@@ -32,10 +33,11 @@ final class OperationalViews {
 
     private OperationalViews() {}
 
-    /** Returns the rows that {@code session} may see; none for any other table. */
-    static List<Map<String, Object>> listRows(String tableName, SessionState session, DatabaseSnapshot snapshot) {
+    /** Returns the rows that {@code access} may see; none for any other table. */
+    static List<Map<String, Object>> listRows(
+            String tableName, SessionState session, SessionAccess access, DatabaseSnapshot snapshot) {
         Topology topology = session.services.commitService().getTopology();
-        Principal viewer = session.getAccess().getPrincipal();
+        Principal viewer = access.getPrincipal();
         Visibility visibility = new Visibility(viewer, session.services.groupName());
         return switch (tableName) {
             case "pg_stat_activity" ->
@@ -80,17 +82,17 @@ final class OperationalViews {
                         .map(OperationalViews::describeDatabase)
                         .toList();
             case "wharf_table_storage" ->
-                streamVisibleTables(session, viewer, snapshot)
+                streamVisibleTables(access, viewer, snapshot)
                         .map(OperationalViews::describeStorage)
                         .toList();
             case "wharf_index_storage" ->
-                streamVisibleTables(session, viewer, snapshot)
+                streamVisibleTables(access, viewer, snapshot)
                         .flatMap(table -> IndexSize.measureIndexes(table).stream()
                                 .map(size -> describeIndex(table.getDefinition(), size)))
                         .toList();
             case "wharf_index_advice" -> {
                 List<Map<String, Object>> scans = listSuppliedRows(tableName, session);
-                yield streamVisibleTables(session, viewer, snapshot)
+                yield streamVisibleTables(access, viewer, snapshot)
                         .map(TableSnapshot::getDefinition)
                         .flatMap(table -> scans.stream()
                                 .filter(scan -> Objects.equals(scan.get("table_id"), table.id()))
@@ -109,13 +111,13 @@ final class OperationalViews {
     }
 
     private static Stream<TableSnapshot> streamVisibleTables(
-            SessionState session, Principal viewer, DatabaseSnapshot snapshot) {
+            SessionAccess access, Principal viewer, DatabaseSnapshot snapshot) {
         return snapshot.getCatalog().getRelations().stream()
                 .filter(TableDefinition.class::isInstance)
                 .filter(table -> {
-                    Securable object = session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), table);
+                    Securable object = access.getDatabase().getRelation(snapshot.getCatalog(), table);
                     return viewer.hasPrivilege(object, Privilege.SELECT)
-                            || session.getAccess().ownsObject(object, table.schemaName());
+                            || access.ownsObject(object, table.schemaName());
                 })
                 .map(table -> snapshot.getTable(table.id()));
     }

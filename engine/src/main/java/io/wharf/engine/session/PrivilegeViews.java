@@ -20,6 +20,7 @@ import io.wharf.data.UserObject;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
+import io.wharf.engine.access.SessionAccess;
 import io.wharf.sql.function.PrivilegeFunctions;
 import io.wharf.sql.system.ClusterInformation.Ownership;
 import io.wharf.sql.system.ObjectIdentifiers;
@@ -42,10 +43,12 @@ final class PrivilegeViews {
     private static final String LETTER_ORDER = "arwdDUCTc";
 
     private final SessionState session;
+    private final SessionAccess access;
     private final AccessPolicy policy;
     private final Map<String, String> roleNamesById;
 
-    PrivilegeViews(SessionState session, AccessPolicy policy) {
+    PrivilegeViews(SessionState session, SessionAccess access, AccessPolicy policy) {
+        this.access = access;
         this.session = session;
         this.policy = policy;
         this.roleNamesById = policy.indexRoleNames();
@@ -149,7 +152,7 @@ final class PrivilegeViews {
 
     /** Returns the grants that apply to the user, and those on the objects that the user owns. */
     List<Map<String, Object>> listVisiblePrivileges(CurrentObjects objects) {
-        Principal user = session.getAccess().getPrincipal();
+        Principal user = access.getPrincipal();
         return listPrivileges(objects).stream()
                 .filter(row -> "PUBLIC".equals(row.get("grantee"))
                         || user.actsAs((String) row.get("grantee"))
@@ -208,8 +211,8 @@ final class PrivilegeViews {
     }
 
     private void addUnownedRow(List<Map<String, Object>> rows, Securable object, String schemaName, long oid) {
-        if (!session.getAccess().ownsObject(object, schemaName)) {
-            Principal user = session.getAccess().getPrincipal();
+        if (!access.ownsObject(object, schemaName)) {
+            Principal user = access.getPrincipal();
             List<Privilege> held = object.kind().getPrivileges().stream()
                     .filter(privilege -> user.hasPrivilege(object, privilege)
                             || !user.listGrantedColumnIds(object, privilege).isEmpty())

@@ -10,6 +10,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Securable;
+import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.settings.Setting;
 import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.Transaction;
@@ -29,10 +30,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the system tables show one statement about the cluster, its roles and the session. */
 final class SessionInformation implements ClusterInformation {
     private final SessionState session;
+    private final SessionAccess access;
+    private final @Nullable IsolatedSession isolation;
     private final DatabaseSnapshot snapshot;
     private final AccessPolicy policy;
     private final PrivilegeViews privileges;
@@ -42,15 +46,23 @@ final class SessionInformation implements ClusterInformation {
 
     private final Supplier<CurrentObjects> currentObjects;
 
-    SessionInformation(SessionState session, DatabaseSnapshot snapshot, Transaction transaction) {
+    /** The rows are those that {@code access} may see. With {@code isolation}, they have its settings and no cursor. */
+    SessionInformation(
+            SessionState session,
+            SessionAccess access,
+            @Nullable IsolatedSession isolation,
+            DatabaseSnapshot snapshot,
+            Transaction transaction) {
         this.session = session;
+        this.access = access;
+        this.isolation = isolation;
         this.snapshot = snapshot;
         this.policy = session.policies.getPolicy();
-        this.privileges = new PrivilegeViews(session, policy);
+        this.privileges = new PrivilegeViews(session, access, policy);
         this.currentPrivileges =
-                Suppliers.memoize(() -> new PrivilegeViews(session, session.policies.readCurrentPolicy()));
-        this.currentObjects = Suppliers.memoize(
-                () -> session.getAccess().readCurrentObjects(snapshot.getCatalog(), transaction, true));
+                Suppliers.memoize(() -> new PrivilegeViews(session, access, session.policies.readCurrentPolicy()));
+        this.currentObjects =
+                Suppliers.memoize(() -> access.readCurrentObjects(snapshot.getCatalog(), transaction, true));
     }
 
     @Override
@@ -73,14 +85,14 @@ final class SessionInformation implements ClusterInformation {
                         .map(this::describeDefaults)
                         .toList();
             case "wharf_column_grants" -> currentPrivileges.get().listColumnGrants(currentObjects.get());
-            case "pg_cursors" -> session.cursors.describeCursors();
+            case "pg_cursors" -> isolation == null ? session.cursors.describeCursors() : List.of();
             case "pg_auth_members" -> privileges.listMemberships(Role::parentRoles);
             case "wharf_effective_roles" -> currentPrivileges.get().listEffectiveRoles();
             case "wharf_unowned_objects" -> currentPrivileges.get().listUnownedObjects(currentObjects.get());
             case "pg_default_acl" -> privileges.listDefaultPrivileges(snapshot.getCatalog());
             case "wharf_all_privileges" -> currentPrivileges.get().listPrivileges(currentObjects.get());
             case "wharf_privileges" -> currentPrivileges.get().listVisiblePrivileges(currentObjects.get());
-            default -> OperationalViews.listRows(tableName, session, snapshot);
+            default -> OperationalViews.listRows(tableName, session, access, snapshot);
         };
     }
 
@@ -137,7 +149,11 @@ final class SessionInformation implements ClusterInformation {
     }
 
     private Map<String, Object> describeSetting(Setting setting) {
-        String value = Objects.requireNonNullElse(session.findSetting(setting.name()), setting.defaultValue());
+        String value = Objects.requireNonNullElse(
+                isolation == null
+                        ? session.findSetting(setting.name())
+                        : isolation.findSetting(session, setting.name()),
+                setting.defaultValue());
         return Map.of(
                 "name",
                 setting.name(),
@@ -153,20 +169,18 @@ final class SessionInformation implements ClusterInformation {
 
     @Override
     public Ownership getSchemaOwnership(String schemaName) {
-        return privileges.describeOwnership(
-                session.getAccess().getDatabase().getSchema(snapshot.getCatalog(), schemaName));
+        return privileges.describeOwnership(access.getDatabase().getSchema(snapshot.getCatalog(), schemaName));
     }
 
     @Override
     public Ownership getRelationOwnership(RelationDefinition relation) {
-        return privileges.describeOwnership(
-                session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), relation));
+        return privileges.describeOwnership(access.getDatabase().getRelation(snapshot.getCatalog(), relation));
     }
 
     @Override
     public List<String> listColumnGrants(RelationDefinition relation, int columnId) {
         return privileges.describeColumnGrants(
-                session.getAccess().getDatabase().getRelation(snapshot.getCatalog(), relation), columnId);
+                access.getDatabase().getRelation(snapshot.getCatalog(), relation), columnId);
     }
 
     @Override

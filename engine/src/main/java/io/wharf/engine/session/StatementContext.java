@@ -20,6 +20,7 @@ import io.wharf.data.SessionContext;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.RedactedErrors;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.access.SessionAccess;
@@ -70,7 +71,10 @@ final class StatementContext implements SessionContext {
     private final List<@Nullable Object> parameters;
     private final SettingValues settingValues;
     private final long transactionStartMicros;
-    private final long statementStartMicros = TransactionManager.readClockMicros();
+    private final long statementStartMicros;
+    /** Null unless the expressions are those of a role that must not change the session. */
+    private final @Nullable IsolatedSession isolation;
+
     private final Cancellation cancellation;
     private @Nullable SchemaCatalog lastCatalog;
     private volatile List<String> boundSearchPath;
@@ -90,7 +94,31 @@ final class StatementContext implements SessionContext {
         this.settingValues = session.settings.getValues();
         this.boundSearchPath = settingValues.getSearchPath();
         this.transaction = session.transactions.getTransaction();
+        this.statementStartMicros = TransactionManager.readClockMicros();
         this.transactionStartMicros = Math.min(statementStartMicros, transaction.getStartMicros());
+        this.isolation = session.client.isolatesExpressions() ? new IsolatedSession(settingValues) : null;
+    }
+
+    private StatementContext(StatementContext caller, SessionAccess owner, SchemaCatalog catalog) {
+        Principal principal = owner.getPrincipal();
+        this.cancellation = caller.cancellation;
+        this.session = caller.session;
+        this.access = owner;
+        this.parameters = caller.parameters;
+        this.settingValues = caller.settingValues.withRole(principal.getRoleName(), principal.isSuperuser());
+        this.boundSearchPath = new SearchPathFilter(owner, false)
+                .bindWithPath(settingValues.getSearchPath(), catalog, Function.identity());
+        this.transaction = caller.transaction;
+        this.statementStartMicros = caller.statementStartMicros;
+        this.transactionStartMicros = caller.transactionStartMicros;
+        this.isolation = new IsolatedSession(settingValues);
+        this.settingsFrozen = caller.settingsFrozen;
+        this.canReadViewSources = () -> caller.canReadViewSources.getAsBoolean();
+    }
+
+    /** Returns the context for the stored expressions of {@code relation}, which have the rights of its owner and cannot change the session. */
+    StatementContext createOwnerContext(RelationDefinition relation, SchemaCatalog catalog) {
+        return new StatementContext(this, access.createOwnerAccess(relation, catalog), catalog);
     }
 
     SettingValues getSettingValues() {
@@ -156,7 +184,11 @@ final class StatementContext implements SessionContext {
         return new SystemRows(
                 session.getVisibleCatalog(snapshot.getCatalog()),
                 boundSearchPath,
-                new SessionInformation(session, snapshot, transaction));
+                new SessionInformation(session, access, isolation, snapshot, transaction));
+    }
+
+    private CurrentValues getCurrentValues() {
+        return isolation == null ? session.currentValues : isolation.currentValues;
     }
 
     @Override
@@ -201,6 +233,9 @@ final class StatementContext implements SessionContext {
 
     @Override
     public @Nullable String findSetting(String name) {
+        if (isolation != null) {
+            return isolation.findSetting(session, name);
+        }
         String frozenValue = settingsFrozen ? settingValues.findValue(name.toLowerCase(Locale.ROOT)) : null;
         return frozenValue != null || (settingsFrozen && name.contains(".")) ? frozenValue : session.findSetting(name);
     }
@@ -208,8 +243,7 @@ final class StatementContext implements SessionContext {
     @Override
     public synchronized long computeDatabaseSizeBytes(String databaseName) {
         Database database = session.services.commitService().openDatabase(databaseName);
-        if (!session.getAccess()
-                .getPrincipal()
+        if (!access.getPrincipal()
                 .hasPrivilege(Securable.createForDatabase(database.getId(), databaseName), Privilege.CONNECT)) {
             throw new WharfException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database " + databaseName);
         }
@@ -224,16 +258,14 @@ final class StatementContext implements SessionContext {
 
     @Override
     public synchronized boolean cancelBackend(int processId, boolean disconnect) {
-        return session.services
-                .canceller()
-                .cancelAsUser(processId, disconnect, session.getAccess().getPrincipal());
+        return session.services.canceller().cancelAsUser(processId, disconnect, access.getPrincipal());
     }
 
     @Override
     public long takeNextValue(Generator generator) {
         try {
             long value = session.database.getDatabase().getGenerators().takeValue(generator);
-            session.currentValues.recordNextValue(generator, value);
+            getCurrentValues().recordNextValue(generator, value);
             return value;
         } catch (StoreUnavailableException e) {
             throw StorageErrors.translateError(e);
@@ -307,7 +339,7 @@ final class StatementContext implements SessionContext {
                     .withHint("Call setval again.");
         }
         if (state.isCalled()) {
-            session.currentValues.recordSetValue(generator, state.lastValue());
+            getCurrentValues().recordSetValue(generator, state.lastValue());
         }
     }
 
@@ -315,7 +347,7 @@ final class StatementContext implements SessionContext {
     public synchronized long getCurrentValue(@Nullable Generator generator) {
         // Another run of an earlier insert could generate other values than the one that is returned.
         transaction.disableCatchUp("called currval or lastval");
-        return session.currentValues.getValue(generator);
+        return getCurrentValues().getValue(generator);
     }
 
     @Override
@@ -352,7 +384,11 @@ final class StatementContext implements SessionContext {
 
     @Override
     public synchronized void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
-        session.changeSetting(Settings.getSetting(name), value, transactionLocal);
+        if (isolation == null) {
+            session.changeSetting(Settings.getSetting(name), value, transactionLocal);
+        } else {
+            isolation.changeSetting(Settings.getSetting(name), value);
+        }
     }
 
     @Override
@@ -371,7 +407,7 @@ final class StatementContext implements SessionContext {
     }
 
     private synchronized <T> T callLockFunction(Function<LockCommands, T> function) {
-        if (!mayCallLockFunctions) {
+        if (!mayCallLockFunctions || isolation != null) {
             throw WharfException.createUnsupported(
                             "an advisory lock function or pg_export_snapshot in a write, a cursor or a query on tables")
                     .withHint("Call it in a SELECT of its own.");

@@ -7,6 +7,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
@@ -50,6 +51,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     private final StatementHandle statement;
     private final StatementContext context;
+    /** That of the last plan's expressions: {@link #context}, or in a refresh that of the view's owner. */
+    private volatile StatementContext planContext;
+
     private final Transaction transaction;
     private final SearchPathFilter pathFilter;
     private final GeneratedIds generatedIds = new GeneratedIds();
@@ -85,6 +89,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         this.access = session.getAccess();
         this.statement = statement;
         this.context = new StatementContext(session, statement.convertParameters(parameters), cancellation);
+        this.planContext = context;
         this.transaction = session.transactions.getTransaction();
     }
 
@@ -211,8 +216,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
         } else if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
             context.setViewSourceCheck(() -> access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
         }
+        TableDefinition refreshed = CommandQueries.findRefreshedView(plan.getCommand());
+        planContext = refreshed == null ? context : context.createOwnerContext(refreshed, catalog);
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
-            plan.getQueries().checkConstants(context);
+            plan.getQueries().checkConstants(planContext);
             return plan;
         });
         return plan;
@@ -237,7 +244,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
-        return context.createContext(versions == null ? snapshot : versions.addTables(snapshot, pastTables), inputs);
+        return planContext.createContext(
+                versions == null ? snapshot : versions.addTables(snapshot, pastTables), inputs);
     }
 
     @Override
@@ -307,6 +315,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public void resumeStatement() {
         context.freezeSettings();
+        planContext.freezeSettings();
         if (versions != null) {
             transaction.releasePastStates();
         }

@@ -59,7 +59,12 @@ public final class SettingValues {
         return new SettingValues(valuesByKey);
     }
 
-    SettingValues withValue(String key, String normalizedValue) {
+    /** Returns these values as they are after SET ROLE. */
+    public SettingValues withRole(String roleName, boolean isSuperuser) {
+        return withValue(Settings.ROLE, roleName).withValue(Settings.IS_SUPERUSER, Settings.formatBoolean(isSuperuser));
+    }
+
+    public SettingValues withValue(String key, String normalizedValue) {
         Map<String, String> changedValues = new HashMap<>(valuesByKey);
         changedValues.put(key, normalizedValue);
         return new SettingValues(changedValues);

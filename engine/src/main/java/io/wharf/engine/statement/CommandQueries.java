@@ -97,6 +97,15 @@ public final class CommandQueries {
         };
     }
 
+    /** Returns the materialized view whose query {@code command} runs as a refresh, or null for any other command. */
+    public static @Nullable TableDefinition findRefreshedView(Command command) {
+        return switch (command) {
+            case Command.RewriteTable(var _, Write insert) when insert.table().isMaterializedView() -> insert.table();
+            case Command.Explain explain -> findRefreshedView(explain.command());
+            default -> null;
+        };
+    }
+
     /** Returns the DDL that {@code command} applies, or null if it has none. */
     public static Command.@Nullable ChangeSchema findSchemaChange(Command command) {
         return switch (command) {

@@ -139,6 +139,11 @@ final class LocalSession implements SessionClient, AutoCloseable {
     }
 
     @Override
+    public boolean isolatesExpressions() {
+        return true;
+    }
+
+    @Override
     public RowStream receiveCopy(String tableName, List<ResultColumn> columns, CopyOptions options) {
         return copyInput.apply(columns);
     }

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import com.google.common.hash.Hashing;
 import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
@@ -40,6 +41,10 @@ final class PastTables {
 
     /** Resolves the name of {@code syntax} in the catalog of its version. */
     PastTable resolveTable(TableSyntax.PastTable syntax) {
+        if (context.isInFunction()) {
+            // The argument is evaluated during the binding, with the rights of the statement's user.
+            throw WharfException.createUnsupported("AS OF in a function");
+        }
         SchemaHistory.PastCatalog past = history.openVersion(context.getRelations()
                 .bindWithoutScans("reading a table in the argument of AS OF", () -> bindPoint(syntax)));
         catalogsByVersion.put(past.version(), past.catalog());

@@ -45,8 +45,8 @@ final class RelationResolver {
     private final ImmutableSetMultimap.Builder<Long, Long> viewSourceIds = ImmutableSetMultimap.builder();
     private @Nullable ViewDefinition expandedView;
 
-    /** In a refresh, a view without dependencies, whose owner is the caller of functions. */
-    private @Nullable ViewDefinition invokingView;
+    /** The materialized view of a refresh, whose owner takes the place of the statement's user. */
+    private @Nullable ViewDefinition refreshedView;
 
     private final Set<RelationUses.PolicySelection> policySelections = new HashSet<>();
     private final Set<Long> accessedTableIds = new HashSet<>();
@@ -91,6 +91,7 @@ final class RelationResolver {
         String viewOwnerId = Optional.ofNullable(expandedView)
                 .filter(view -> !view.readsAsInvoker())
                 .map(view -> lists.get(new AccessKey.Relation(view.id())))
+                .or(() -> Optional.ofNullable(refreshedView).map(view -> lists.get(new AccessKey.Relation(view.id()))))
                 .map(AccessList::owner)
                 .orElse(null);
         Optional<List<RowPolicy>> policies = environment.roles().selectPolicies(table, viewOwnerId);
@@ -132,7 +133,7 @@ final class RelationResolver {
     /** Runs {@code binder} outside any enclosing view. */
     <T> T bindAsInvoker(Supplier<T> binder) {
         ViewDefinition enclosingView = expandedView;
-        expandedView = invokingView;
+        expandedView = null;
         try {
             return binder.get();
         } finally {
@@ -366,12 +367,12 @@ final class RelationResolver {
     /** Expands the query of a materialized view, in which nothing may be read with the privileges of the statement's user. */
     BoundQuery expandAsOwner(ViewDefinition view) {
         recordScan(view);
-        invokingView = new ViewDefinition(view.id(), view.schemaName(), view.name(), List.of(), "", List.of());
+        refreshedView = view;
         return expandView(view);
     }
 
     BoundQuery expandView(ViewDefinition view) {
-        if (invokingView != null && view.readsAsInvoker()) {
+        if (refreshedView != null && view.readsAsInvoker()) {
             throw WharfException.createUnsupported("refreshing from a view with security_invoker");
         }
         ViewDefinition enclosingView = expandedView;

@@ -1,0 +1,122 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.common.WharfException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stored expression that runs for its owner has the owner's rights, and changes nothing in the caller's session. */
+class OwnerRightsTest extends AccessTestBase {
+    @BeforeEach
+    void createObjects() {
+        local.execute(expandNames("""
+        CREATE SCHEMA own AUTHORIZATION :first; CREATE SCHEMA payroll; CREATE SEQUENCE invoice_numbers START 5000;
+        CREATE TABLE payroll.salaries AS SELECT 91234 AS amount; CREATE TABLE payroll.bonuses AS SELECT 4711 AS amount;
+        GRANT SELECT ON payroll.bonuses TO PUBLIC; SELECT nextval('invoice_numbers')"""));
+        first.execute("""
+        CREATE TABLE own.source AS SELECT 1 AS id; CREATE SEQUENCE own.numbers;
+        CREATE FUNCTION own.compute() RETURNS text LANGUAGE sql AS $$ SELECT 'initial' $$;
+        CREATE MATERIALIZED VIEW own.without_table AS SELECT own.compute() AS value;
+        CREATE MATERIALIZED VIEW own.with_table AS SELECT own.compute() AS value FROM own.source""");
+    }
+
+    private void replaceBody(String body) {
+        first.execute("CREATE OR REPLACE FUNCTION own.compute() RETURNS text LANGUAGE sql AS $$ %s $$".formatted(body));
+    }
+
+    /** Returns the rows of {@code querySql} after {@code caller} has run {@code sql}, or the SQLSTATE of {@code sql}. */
+    private String captureOutcome(TestSession caller, String sql, String querySql) {
+        try {
+            caller.execute(sql);
+            return first.query(querySql).toString();
+        } catch (WharfException error) {
+            return error.getSqlState().getCode();
+        }
+    }
+
+    private List<String> listSessionDependentExpressions() {
+        return List.of(
+                "current_user",
+                "current_setting('is_superuser')",
+                "current_schemas(false)",
+                "nextval('public.invoice_numbers')",
+                "setval('public.invoice_numbers', 1)",
+                "currval('public.invoice_numbers')",
+                "setval('own.numbers', 7)",
+                "pg_terminate_backend(%s)".formatted(remote.queryValue("SELECT pg_backend_pid()")),
+                "set_config('search_path', 'own, pg_catalog', false)",
+                "set_config('role', 'admin', false)",
+                "set_config('session_replication_role', 'replica', false)");
+    }
+
+    private void assertCallerIsUnchanged() {
+        assertThat(local.queryValue("SELECT current_setting('search_path') LIKE 'own%' OR lastval() <> 5000"))
+                .isEqualTo("false");
+        assertThat(local.queryValue("SHOW session_replication_role")).isEqualTo("origin");
+        assertThat(remote.queryValue("SELECT nextval('invoice_numbers') > 5000"))
+                .isEqualTo("true");
+    }
+
+    @Test
+    void refreshByASuperuserEqualsThatOfTheOwner() {
+        local.execute("BEGIN; DECLARE hidden CURSOR WITH HOLD FOR SELECT 'secret'; COMMIT");
+        List<String> subqueries = List.of(
+                "has_table_privilege('payroll.salaries', 'SELECT')",
+                "(SELECT count(*) FROM pg_cursors)",
+                "(SELECT count(*) FROM wharf_commits)",
+                "(SELECT count(*) FROM wharf_statement_history WHERE query LIKE '%91234%' AND usename = 'admin')",
+                "(SELECT count(*) FROM wharf_table_storage WHERE table_name = 'salaries')",
+                "(SELECT count(*) FROM wharf_privileges WHERE owner_name = 'admin' AND grantee = 'admin')",
+                "(SELECT setting FROM pg_settings WHERE name = 'is_superuser')",
+                "(SELECT last_value FROM pg_sequences WHERE sequencename = 'invoice_numbers')",
+                "(SELECT amount FROM payroll.salaries)");
+        for (List<String> expressions : List.of(listSessionDependentExpressions(), subqueries)) {
+            for (String expression : expressions) {
+                replaceBody("SELECT (%s)::text".formatted(expression));
+                for (String view : List.of("own.without_table", "own.with_table")) {
+                    String refreshSql = "REFRESH MATERIALIZED VIEW " + view;
+                    assertThat(captureOutcome(local, refreshSql, "TABLE " + view))
+                            .as(expression)
+                            .isEqualTo(captureOutcome(first, refreshSql, "TABLE " + view));
+                }
+            }
+        }
+        replaceBody("SELECT nextval('own.numbers')::text");
+        local.execute("REFRESH MATERIALIZED VIEW own.with_table");
+        assertCallerIsUnchanged();
+    }
+
+    @Test
+    void refreshNeedsUsageOnTheSchemasThatAFunctionNames() {
+        replaceBody("SELECT amount::text FROM payroll.bonuses");
+        first.expectError("REFRESH MATERIALIZED VIEW own.without_table", "42501");
+        local.expectError("REFRESH MATERIALIZED VIEW own.without_table", "42501");
+        local.execute("GRANT USAGE ON SCHEMA payroll TO PUBLIC; REFRESH MATERIALIZED VIEW own.without_table");
+        assertThat(first.queryValue("TABLE own.without_table")).isEqualTo("4711");
+    }
+
+    @Test
+    void functionCannotEvaluateAnArgumentOfAsOf() {
+        List<String> arguments =
+                List.of("(SELECT 'x' || amount FROM payroll.salaries)::bigint", "setval('public.invoice_numbers', 1)");
+        for (String argument : arguments) {
+            // The missing table ends the validation of the body.
+            replaceBody("SELECT '' FROM own.later, own.source FOR VERSION AS OF " + argument);
+            first.execute("CREATE TABLE own.later (id int)");
+            first.expectError("REFRESH MATERIALIZED VIEW own.without_table", "0A000");
+            local.expectError("REFRESH MATERIALIZED VIEW own.without_table", "0A000");
+            first.execute("DROP TABLE own.later");
+        }
+        assertCallerIsUnchanged();
+    }
+
+    @Test
+    void refreshNeedsNeitherLoginNorSchemaUsageOfTheOwner() {
+        local.execute(expandNames("""
+        CREATE ROLE :third; CREATE MATERIALIZED VIEW payroll.names AS SELECT current_user::text AS name;
+        ALTER MATERIALIZED VIEW payroll.names OWNER TO :third; REFRESH MATERIALIZED VIEW payroll.names"""));
+        assertThat(local.queryValue("TABLE payroll.names")).isEqualTo(expandNames(":third"));
+    }
+}
