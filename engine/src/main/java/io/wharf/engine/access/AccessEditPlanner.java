@@ -309,6 +309,7 @@ final class AccessEditPlanner {
 
     private void updateRelation(RelationDefinition relation, UnaryOperator<AccessList> update) {
         checker.requireOwnership(relation);
+        rejectStateSchema(relation.schemaName());
         AccessKey key = AccessKey.createForRelation(relation);
         AccessList list = update.apply(database.getRelation(catalog, relation).getOwnList(user.getPolicy()));
         updatedLists.put(key, key instanceof AccessKey.ColumnSequence ? list.withOwner(null) : list);
@@ -321,11 +322,20 @@ final class AccessEditPlanner {
     private void updateSchema(String name, UnaryOperator<AccessList> update) {
         requireSchema(name);
         checker.requireSchemaOwnership(name);
+        rejectStateSchema(name);
         updatedLists.put(
                 new AccessKey.Schema(name),
                 update.apply(database.getSchema(catalog, name).getOwnList(user.getPolicy())));
         if (session.isTemporary(name)) {
             user.requireSuperuser("change the owner or grants of a temporary schema");
+        }
+    }
+
+    private static void rejectStateSchema(String schemaName) {
+        if (Securable.isStateSchema(schemaName)) {
+            throw Principal.createDenial(
+                            "schema %s and its tables cannot have an owner, a grant or a policy".formatted(schemaName))
+                    .withDetail("They contain the passwords of subscriptions, so only superusers may use them.");
         }
     }
 

@@ -29,6 +29,10 @@ record InitialAccessLists(SessionAccess session, Principal principal, SchemaCata
     Stream<SchemaChange> addOwnership(SchemaChange change, String commandTag) {
         String roleId = principal.getRoleId();
         Stream<SchemaChange> changes = switch (change) {
+            case SchemaChange.CreateSchema(String name) when Securable.isStateSchema(name) -> Stream.of(change);
+            case SchemaChange.DropSchema(String name) when Securable.isStateSchema(name) -> Stream.of(change);
+            case SchemaChange.CreateRelation(RelationDefinition relation)
+            when Securable.isStateSchema(relation.schemaName()) -> Stream.of(change);
             case SchemaChange.CreateSchema(String name)
             when !session.isTemporary(name) ->
                 Stream.of(

@@ -1,5 +1,6 @@
 package io.wharf.engine.access;
 
+import com.google.common.collect.Maps;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
@@ -98,10 +99,10 @@ public final class RoleEditor {
                 throw new WharfException(SqlState.OBJECT_IN_USE, "session user cannot be dropped");
             } else {
                 for (Database database : databases) {
-
+                    SchemaCatalog catalog = catalogReader.apply(database);
                     rejectDependentObjects(
                             getRole(user.getPolicy(), name),
-                            catalogReader.apply(database).getAccessLists(),
+                            Maps.filterKeys(catalog.getAccessLists(), key -> !Securable.isStateKey(catalog, key)),
                             "database " + database.getName());
                 }
             }

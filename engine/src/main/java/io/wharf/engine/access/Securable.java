@@ -10,6 +10,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +34,8 @@ public record Securable(
         @Nullable String databaseKey,
         @Nullable AccessList catalogList,
         @Nullable RelationDefinition relation) {
+    private static final AccessList SUPERUSERS_ONLY = new AccessList(null, Map.of());
+
     public enum Kind {
         TABLE(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE),
         SEQUENCE(Privilege.SELECT, Privilege.UPDATE, Privilege.USAGE),
@@ -59,6 +62,23 @@ public record Securable(
         }
     }
 
+    /** Returns whether {@code schemaName} is Wharf's own schema. It and its relations have no owner and no grant, whatever is stored. */
+    static boolean isStateSchema(String schemaName) {
+        return schemaName.equals(SystemCatalog.STATE_SCHEMA);
+    }
+
+    /** Returns whether {@code key} identifies the list of Wharf's own schema, or of a relation in it. */
+    static boolean isStateKey(SchemaCatalog catalog, AccessKey key) {
+        return switch (key) {
+            case AccessKey.Schema(String schemaName) -> isStateSchema(schemaName);
+            case AccessKey.Relation(long id) ->
+                catalog.findRelation(id)
+                        .filter(relation -> isStateSchema(relation.schemaName()))
+                        .isPresent();
+            default -> false;
+        };
+    }
+
     public static Securable createForDatabase(String databaseId, String name) {
         return new Securable(Kind.DATABASE, name, "database/" + databaseId, null, null, null);
     }
@@ -74,7 +94,9 @@ public record Securable(
                 schemaName,
                 key + "/schema/" + schemaName,
                 schemaName.equals("public") ? key : null,
-                catalog.getAccessLists().get(new AccessKey.Schema(schemaName)),
+                isStateSchema(schemaName)
+                        ? SUPERUSERS_ONLY
+                        : catalog.getAccessLists().get(new AccessKey.Schema(schemaName)),
                 null);
     }
 
@@ -94,7 +116,7 @@ public record Securable(
                 relation.name(),
                 key + "/relation/" + relation.id(),
                 null,
-                list,
+                isStateSchema(relation.schemaName()) ? SUPERUSERS_ONLY : list,
                 catalog.findRelation(
                                         accessKey instanceof AccessKey.ColumnSequence sequence
                                                 ? sequence.tableId()

@@ -1,5 +1,6 @@
 package io.wharf.engine.api;
 
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.EncodedValues;
 import io.wharf.data.vector.RowStream;
@@ -131,6 +132,11 @@ public interface SqlSession extends AutoCloseable {
     TransactionStatus getTransactionStatus();
 
     ZoneId getTimeZone();
+
+    /** Returns the catalog of the transaction's snapshot, or the current one if the transaction has no snapshot yet. */
+    default SchemaCatalog peekCatalog() {
+        throw new UnsupportedOperationException("this session has no catalog");
+    }
 
     /** Returns the columns of the cursor that DECLARE opened as {@code name}, or null if there is none. */
     @Nullable

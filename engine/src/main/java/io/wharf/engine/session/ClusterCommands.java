@@ -11,6 +11,7 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.IcebergRegistry;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.common.Cancellation;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -170,10 +171,19 @@ final class ClusterCommands {
         commitService.requireFeature(FormatFeature.SUBSCRIPTIONS);
         SubscriptionHandler handler =
                 Objects.requireNonNull(session.services.subscriptions().get());
+        Cancellation cancellation = Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new);
         session.commitToSharedCatalog(() -> {
-            handler.executeCommand(command, session.getDatabaseName(), user.getRoleName(), session::sendNotice);
-            // The session's next statement must see the schema that the command may have created.
-            session.database.acquireSnapshot(true).close();
+            handler.executeCommand(
+                    command, session.getDatabaseName(), user.getRoleName(), cancellation, session::sendNotice);
+            try {
+                // The session's next statement must see the schema that the command may have created.
+                session.database.acquireSnapshot(true).close();
+            } catch (WharfException error) {
+                throw new WharfException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the subscription was changed, but the new version cannot be read: " + error.getMessage(),
+                        error);
+            }
         });
     }
 

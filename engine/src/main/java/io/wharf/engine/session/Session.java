@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
@@ -251,6 +252,11 @@ public final class Session implements SqlSession {
     @Override
     public TransactionStatus getTransactionStatus() {
         return state.transactions.getStatus();
+    }
+
+    @Override
+    public SchemaCatalog peekCatalog() {
+        return state.transactions.getTransaction().peekCatalog(false);
     }
 
     @Override

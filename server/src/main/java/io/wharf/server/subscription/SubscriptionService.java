@@ -5,6 +5,7 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Role;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
@@ -64,7 +65,11 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
 
     @Override
     public void executeCommand(
-            SubscriptionCommand command, String databaseName, String userName, Consumer<String> notices) {
+            SubscriptionCommand command,
+            String databaseName,
+            String userName,
+            Cancellation cancellation,
+            Consumer<String> notices) {
         try (LocalSession session = openSession(databaseName)) {
             new SubscriptionCommands(command, session, clusterId).executeCommand(userName, notices);
         } catch (SQLException error) {

@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.engine.session.StorageErrors;
 import io.wharf.store.StoreUnavailableException;
 import java.sql.SQLException;
 import java.util.Map;
@@ -81,7 +82,9 @@ final class SubscriptionWorker {
         }
     }
 
-    private void recordError(Throwable error) {
+    private void recordError(Throwable failure) {
+        Throwable error =
+                failure instanceof StoreUnavailableException outage ? StorageErrors.translateError(outage) : failure;
         if (stopped) {
             return;
         } else if (!(error instanceof WharfException || error instanceof SQLException)) {
