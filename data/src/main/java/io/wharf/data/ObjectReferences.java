@@ -21,6 +21,11 @@ public final class ObjectReferences {
         return "\"" + ID_PREFIX + id + "\".\"" + name.replace("\"", "\"\"") + "\"";
     }
 
+    /** The inverse of {@link #findId}. */
+    public static List<String> listNameParts(TypeDefinition type) {
+        return List.of(ID_PREFIX + type.id(), type.name());
+    }
+
     /** Returns null if {@code nameParts} is an ordinary name. */
     public static @Nullable Long findId(List<String> nameParts) {
         return nameParts.size() == 2 && nameParts.getFirst().startsWith(ID_PREFIX)

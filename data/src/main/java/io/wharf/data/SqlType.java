@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     time or timestamp; {@link #UNSPECIFIED} if there is none
  * @param scale the scale of a numeric. If it is {@link #UNSPECIFIED}, each value has its own scale
  * @param elementType the element type of an array, otherwise null
- * @param name present for an enum, whose values are its labels as text. Only the binder and clients distinguish it from text, and {@link #equals} does not
+ * @param name present for an enum, whose values are its labels as text. Data files and vectors may lack it; see {@link #hasSameRepresentation}
  */
 public record SqlType(
         TypeKind kind,
@@ -60,6 +60,23 @@ public record SqlType(
         return new SqlType(TypeKind.TEXT, UNSPECIFIED, UNSPECIFIED, null, name);
     }
 
+    /** Returns the placeholder for the enum, array of an enum or domain that a client declares as {@code oid}. Only a catalog resolves it. */
+    public static SqlType createDeclared(int oid) {
+        return new SqlType(TypeKind.UNKNOWN, oid, UNSPECIFIED, null);
+    }
+
+    /** Returns the argument of {@link #createDeclared}, or 0 for any other type. */
+    public int getDeclaredOid() {
+        return kind == TypeKind.UNKNOWN && precision != UNSPECIFIED ? precision : 0;
+    }
+
+    /** Returns the type of a parameter that a client declares as {@code oid}, where 0 leaves it to inference. */
+    public static Optional<SqlType> findParameterType(int oid) {
+        return oid == 0
+                ? Optional.of(UNKNOWN)
+                : oid >= UserObject.FIRST_OID ? Optional.of(createDeclared(oid)) : findByOid(oid);
+    }
+
     /** Returns the {@code name} of this type or of its elements. */
     public @Nullable TypeName findScalarName() {
         return elementType == null ? name : elementType.name;
@@ -100,7 +117,25 @@ public record SqlType(
                         && kind == type.kind
                         && precision == type.precision
                         && scale == type.scale
-                        && Objects.equals(elementType, type.elementType));
+                        && Objects.equals(elementType, type.elementType)
+                        && hasSameName(type));
+    }
+
+    /** A resolved name is compared by its id, which survives a rename. */
+    private boolean hasSameName(SqlType other) {
+        if (name == null || other.name == null) {
+            return name == null && other.name == null;
+        }
+        return name.id() == other.name.id() && (name.id() != 0 || name.parts().equals(other.name.parts()));
+    }
+
+    /** Returns whether the types are equal once each enum is taken for text. Use it only for vectors and files, never for definitions. */
+    public boolean hasSameRepresentation(SqlType other) {
+        return kind == other.kind
+                && precision == other.precision
+                && scale == other.scale
+                && (elementType == null
+                        || (other.elementType != null && elementType.hasSameRepresentation(other.elementType)));
     }
 
     @Override

@@ -14,7 +14,7 @@ public final class TypeWidening {
     public static boolean isWidening(SqlType source, SqlType target) {
         boolean fits = target.precision() == SqlType.UNSPECIFIED
                 || (source.precision() != SqlType.UNSPECIFIED && source.precision() <= target.precision());
-        return source.equals(target)
+        return source.hasSameRepresentation(target)
                 || switch (source.kind()) {
                     case SMALLINT -> target.kind() == TypeKind.INTEGER || target.kind() == TypeKind.BIGINT;
                     case INTEGER -> target.kind() == TypeKind.BIGINT;
@@ -28,7 +28,7 @@ public final class TypeWidening {
 
     /** Returns {@code vector} as {@code target}, which {@link #isWidening widens} its type. */
     public static ColumnVector widenVector(ColumnVector vector, SqlType target) {
-        if (vector.getType().equals(target)) {
+        if (vector.getType().hasSameRepresentation(target)) {
             return vector;
         }
         int size = vector.size();

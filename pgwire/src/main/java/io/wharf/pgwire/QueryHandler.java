@@ -5,7 +5,6 @@ import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.data.UserObject;
 import io.wharf.data.format.EncodedValues;
 import io.wharf.engine.api.NamedObjects;
 import io.wharf.engine.api.SqlSession;
@@ -136,13 +135,8 @@ final class QueryHandler implements AutoCloseable {
                 new ArrayList<>(Math.min(declaredCount, reader.getRemainingLength() / Integer.BYTES));
         while (parameterTypes.size() < declaredCount) {
             int oid = reader.readInt();
-            parameterTypes.add(
-                    // The use of a parameter implies its enum or domain.
-                    oid == 0 || oid >= UserObject.FIRST_OID
-                            ? SqlType.UNKNOWN
-                            : SqlType.findByOid(oid)
-                                    .orElseThrow(() ->
-                                            WharfException.createUnsupported("the parameter type with OID " + oid)));
+            parameterTypes.add(SqlType.findParameterType(oid)
+                    .orElseThrow(() -> WharfException.createUnsupported("the parameter type with OID " + oid)));
         }
         reader.expectEnd();
         if (name.isEmpty()) {

@@ -58,7 +58,7 @@ public final class KeySets {
     }
 
     private static ColumnVector convertColumn(ColumnVector column, SqlType type, BitSet inexactRows) {
-        if (column.getType().equals(type)) {
+        if (column.getType().hasSameRepresentation(type)) {
             return column;
         }
         VectorBuilder builder = new VectorBuilder(type, column.size());

@@ -75,16 +75,17 @@ final class CommandExecutor {
 
     private StatementHandle bindStatement(
             SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
+        DeclaredParameters declared = DeclaredParameters.resolveTypes(session, statement, parameterTypes, catalog);
         StatementHandle handle = session.bindInEnvironment(
                 catalog,
                 session.settings.getValues(),
                 new SearchPathFilter(session.getAccess(), false),
                 environment -> StatementHandle.prepareStatement(
-                        statement,
+                        declared.statement(),
                         session.services.statementCache(),
                         session.database.getDatabase().getId(),
                         environment,
-                        parameterTypes,
+                        declared.types(),
                         point -> openVersionUnbound(point, catalog)));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));

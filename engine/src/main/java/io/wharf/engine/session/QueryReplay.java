@@ -68,7 +68,7 @@ public final class QueryReplay implements SessionClient {
 
     private static List<SqlType> listTypes(RecurringQueries.Sample sample) {
         return sample.parameterOids().stream()
-                .map(oid -> SqlType.findByOid(oid).orElse(SqlType.UNKNOWN))
+                .map(oid -> SqlType.findParameterType(oid).orElse(SqlType.UNKNOWN))
                 .toList();
     }
 

@@ -71,7 +71,7 @@ public final class Vectors {
      * hold exactly, and which therefore equals no value of that type, becomes NULL.
      */
     public static ColumnVector convertExactly(ColumnVector vector, SqlType type) {
-        if (vector.getType().equals(type)) {
+        if (vector.getType().hasSameRepresentation(type)) {
             return vector;
         }
         if (haveSameLayout(vector.getType(), type)) {

@@ -144,7 +144,8 @@ final class ScanPrinter {
                     ? recodeNumeric(sql)
                     : "list_transform(" + sql + ", lambda element: " + recodeNumeric("element") + ")";
         }
-        return storedType.equals(column.type()) && !group.shortDecimalTypesByColumnId.containsKey(column.id())
+        return storedType.hasSameRepresentation(column.type())
+                        && !group.shortDecimalTypesByColumnId.containsKey(column.id())
                 ? sql
                 : "CAST(" + sql + " AS " + DuckDbTypes.formatType(column.type()) + ")";
     }

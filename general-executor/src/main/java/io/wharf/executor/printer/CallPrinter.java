@@ -75,7 +75,7 @@ final class CallPrinter {
                         ? printFallback(call, arguments)
                         : SqlTemplates.selectArguments(placeholder, arguments));
         boolean hasResultType = call.type().kind() == TypeKind.BOOLEAN
-                || (template.equals("{0}") && call.arguments().getFirst().type().equals(call.type()));
+                || (template.equals("{0}") && call.arguments().getFirst().type().hasSameRepresentation(call.type()));
         String typedSql = hasResultType ? "(" + sql + ")" : ConstantPrinter.printCast(sql, call.type());
         return bindVariables(variables, typedSql);
     }

@@ -189,7 +189,7 @@ final class ComparisonPrinter {
                     .toList();
         }
         return operands.stream()
-                .map(operand -> operand.type().equals(keyType)
+                .map(operand -> operand.type().hasSameRepresentation(keyType)
                         ? operand
                         : new Expression.Cast(keyType, operand, CastContext.IMPLICIT))
                 .map(operand -> ExpressionPrinter.printKey(expressions.printExpression(operand), keyType))

@@ -92,7 +92,7 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
                         return column.missingValueText() == null;
                     }
                     SqlType shortType = statistics.shortDecimalType();
-                    return getCopyType(column.type()).equals(column.type())
+                    return getCopyType(column.type()).hasSameRepresentation(column.type())
                             && (shortType == null
                                     || shortType.scale()
                                             == getScalarType(column.type()).scale());
@@ -171,6 +171,8 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
     }
 
     private static ColumnVector convertVector(ColumnVector vector) {
-        return getCopyType(vector.getType()).equals(vector.getType()) ? vector : TextVectors.formatVector(vector);
+        return getCopyType(vector.getType()).hasSameRepresentation(vector.getType())
+                ? vector
+                : TextVectors.formatVector(vector);
     }
 }

@@ -98,12 +98,12 @@ final class RowConverter implements RowErrors {
     }
 
     private ColumnVector parseVector(ColumnVector vector, ResultColumn column) {
-        if (!vector.getType().equals(SqlType.TEXT)) {
+        if (!vector.getType().hasSameRepresentation(SqlType.TEXT)) {
             return vector;
         }
         BytesVector texts = (BytesVector) vector;
         int[] offsets = texts.getOffsets();
-        if (column.type().equals(SqlType.TEXT)
+        if (column.type().hasSameRepresentation(SqlType.TEXT)
                 && Utf8.isValidText(texts.getBytes(), offsets[0], offsets[texts.size()] - offsets[0])) {
             return texts;
         }

@@ -61,7 +61,7 @@ final class Coercions {
     @Nullable
     Expression findCoercion(Expression expression, SqlType target, CastContext castContext) {
         SqlType source = expression.type();
-        if (source.equals(target) && source.isSameType(target)) {
+        if (source.equals(target)) {
             return expression;
         }
         if (source.kind() == TypeKind.UNKNOWN) {
@@ -169,14 +169,14 @@ final class Coercions {
 
     /** Returns the type that {@code construct}, such as CASE or UNION, gives {@code alternatives}. */
     SqlType selectCommonType(List<Expression> alternatives, String construct) {
-        Set<SqlType> builtInTypes = new HashSet<>();
+        Set<SqlType> distinctTypes = new HashSet<>();
         // A NULL fits any modifiers, so it does not take part.
         List<SqlType> types = alternatives.stream()
                 .filter(alternative -> !(isUnknown(alternative)
                         && alternative instanceof Expression.Constant constant
                         && constant.value() == null))
                 .map(Expression::type)
-                .filter(type -> type.getEnumId() != 0 || builtInTypes.add(type))
+                .filter(type -> distinctTypes.add(type))
                 .toList();
         if (types.size() == 1 && CatalogVectors.isZeroBased(types.getFirst())) {
             return types.getFirst();
@@ -269,7 +269,7 @@ final class Coercions {
                 SqlType declaredType = castContext == CastContext.EXPLICIT
                         ? null
                         : context.getConstantTypes().get(constant);
-                if (declaredType != null && declaredType.getOid() == target.getOid()) {
+                if (declaredType != null && declaredType.isSameType(target)) {
                     context.getConstantTypes().put(result, declaredType);
                 }
                 return result;

@@ -356,11 +356,8 @@ final class CreateBinder {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change name of view column \"" + before.name() + "\" to \"" + after.name() + "\"");
-            } else if (before.type().getEnumId() != after.type().getEnumId()
-                    || (!before.type().equals(after.type())
-                            && !deriveColumnTypes((ViewDefinition) replaced)
-                                    .get(index)
-                                    .equals(after.type()))) {
+            } else if (!before.type().equals(after.type())
+                    && !deriveColumnTypes((ViewDefinition) replaced).get(index).equals(after.type())) {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change data type of view column \"" + before.name() + "\" from " + before.type()

@@ -138,13 +138,20 @@ final class DeclaredTypes {
         return types.size() == 1 ? types.getFirst() : type.removeModifiers();
     }
 
+    /** Returns the type of {@code expression}, of which only the modifiers may differ. */
     private SqlType findType(Expression expression) {
+        SqlType type = findSourceType(expression);
+        return type.getEnumId() == expression.type().getEnumId()
+                ? type
+                : expression.type().removeModifiers();
+    }
+
+    private SqlType findSourceType(Expression expression) {
         SqlType baseType = expression.type().removeModifiers();
         return switch (expression) {
             case Expression.Column column -> findType(column.symbol());
             case Expression.Cast cast when cast.context() == CastContext.EXPLICIT -> cast.type();
-            case Expression.Cast cast
-            when cast.operand().type().getOid() == baseType.getOid() -> findType(cast.operand());
+            case Expression.Cast cast when cast.operand().type().isSameType(baseType) -> findType(cast.operand());
             case Expression.Constant constant -> context.getConstantTypes().getOrDefault(constant, baseType);
             case Expression.Coalesce coalesce -> findCommonType(listOperands(coalesce), baseType);
             case Expression.Case choice -> findCommonType(listResults(choice), baseType);

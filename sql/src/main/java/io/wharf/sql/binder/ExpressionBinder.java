@@ -229,10 +229,12 @@ final class ExpressionBinder {
     private Expression bindParameter(ExpressionSyntax.ParameterReference parameter) {
         // Stored text has no parameters of its own, except that a catalog function's arguments are fields with such
         // names.
-        return context.isInStoredText() || context.isInFunction()
-                ? context.repeatExpression(
-                        scope.resolveColumn(new QualifiedName(List.of("$" + parameter.number()), parameter.offset())))
-                : context.getParameters().referenceParameter(parameter.number());
+        if (context.isInStoredText() || context.isInFunction()) {
+            return context.repeatExpression(
+                    scope.resolveColumn(new QualifiedName(List.of("$" + parameter.number()), parameter.offset())));
+        }
+        Expression value = context.getParameters().referenceParameter(parameter.number());
+        return Enums.isEnum(value) ? new Enums(context).convertText(value, value.type()) : value;
     }
 
     private Expression bindCast(ExpressionSyntax.TypeCast cast) {

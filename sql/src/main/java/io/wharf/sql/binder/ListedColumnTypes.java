@@ -22,10 +22,11 @@ public final class ListedColumnTypes {
             List<SqlType> types = listDistinctTypes(rows, columnIndex, declaredTypes);
             SqlType type =
                     types == null ? null : TypeResolution.findCommonType(types).orElse(null);
-            // The modifiers of these depend on the values.
+            // The modifiers of these depend on the values, and only the binder validates the labels of an enum.
             if (type == null
                     || type.kind() == TypeKind.CHAR
                     || type.kind() == TypeKind.OID
+                    || type.getEnumId() != 0
                     || TextForms.isUnboundedChar(type)) {
                 return null;
             }

@@ -79,6 +79,7 @@ final class TypeChanges {
         requiresRewrite |= !widens
                 || mayViolateChecks(column, type)
                 || UserTypes.hasUserType(declared)
+                || column.type().getEnumId() != 0
                 || column.generation() != null;
         builder.changeType(new ColumnDefinition(
                 column.id(),

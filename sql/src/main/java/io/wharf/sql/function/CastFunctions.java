@@ -58,7 +58,7 @@ public final class CastFunctions {
     }
 
     private static @Nullable String findTemplate(SqlType from, SqlType to) {
-        if (from.equals(to)) {
+        if (from.hasSameRepresentation(to)) {
             return NATIVE_CAST;
         }
         if (NumericTypes.isUnconstrained(from)) {

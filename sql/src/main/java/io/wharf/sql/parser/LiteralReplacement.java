@@ -41,7 +41,7 @@ public final class LiteralReplacement {
     }
 
     /** Casts each parameter whose declared type is user-defined, which only the binder can resolve. */
-    static String addParameterCasts(String sql, List<SqlType> types) {
+    public static String addParameterCasts(String sql, List<SqlType> types) {
         if (types.stream().allMatch(type -> type.findScalarName() == null)) {
             return sql;
         }

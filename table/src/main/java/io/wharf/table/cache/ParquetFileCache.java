@@ -122,7 +122,7 @@ public final class ParquetFileCache implements DataFileCache {
     /** Returns whether {@code file} has pages of {@code column} that need no conversion. */
     private static boolean hasPages(DataFile file, ColumnDefinition column) {
         ColumnStatistics statistics = file.findStatistics(column.id());
-        return file.isPaged() && statistics != null && statistics.storedType().equals(column.type());
+        return file.isPaged() && statistics != null && statistics.storedType().hasSameRepresentation(column.type());
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.wharf.table.state;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SchemaChange;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.DefinitionEncoding;
@@ -36,7 +37,7 @@ public final class ChangeApplier {
     private ChangeApplier() {}
 
     static DatabaseState applyChanges(DatabaseState original, TransactionChanges changes) {
-        DatabaseState state = applySchemaChanges(original, changes);
+        DatabaseState state = original.replaySchemaChanges(decodeSchemaChanges(changes));
         for (TableWrite write : changes.getWritesList()) {
             state = state.withTable(applyWrite(state.getStorage(), state.getTableState(write.getTableId()), write));
         }
@@ -69,13 +70,18 @@ public final class ChangeApplier {
     }
 
     static DatabaseState applySchemaChanges(DatabaseState state, TransactionChanges changes) {
+        List<SchemaChange> schemaChanges = decodeSchemaChanges(changes);
+        return schemaChanges.isEmpty() ? state : state.applySchemaChanges(schemaChanges);
+    }
+
+    private static List<SchemaChange> decodeSchemaChanges(TransactionChanges changes) {
         FormatVersions.checkVersion("commit", changes.getFormatVersion(), FormatVersions.LATEST_TRANSACTION_CHANGES);
         return changes.getSchemaChangesCount() == 0
-                ? state
-                : state.applySchemaChanges(changes.getSchemaChangesList().stream()
+                ? List.of()
+                : changes.getSchemaChangesList().stream()
                         .map(change -> DefinitionMigration.migrateChange(change, changes.getFormatVersion()))
                         .map(DefinitionEncoding::decodeChange)
-                        .toList());
+                        .toList();
     }
 
     /** Returns {@code table} without the rows that {@code write} deletes, or empty if one of them is not live. */

@@ -274,6 +274,15 @@ public final class DatabaseState implements DatabaseSnapshot {
                         .addMetadataBytes(table.getIndexes().computeHeapBytes() - computeIndexHeapBytes(tableId)));
     }
 
+    /** Applies committed {@code changes}. It skips the checks of dependencies, because the release that accepted them may have had fewer. */
+    DatabaseState replaySchemaChanges(List<SchemaChange> changes) {
+        DatabaseState state = this;
+        for (SchemaChange change : changes) {
+            state = state.withCatalog(state.catalog.applyChange(change)).applyToTables(change);
+        }
+        return state;
+    }
+
     /** Applies {@code changes} without looking at rows, or throws the error that PostgreSQL reports for them. */
     public DatabaseState applySchemaChanges(List<SchemaChange> changes) {
         DatabaseState state = this;

@@ -37,7 +37,7 @@ final class ConstantMatches {
             Expression expression, Expression indexed, Map<Expression, Expression.Constant> constants) {
         if (indexed instanceof Expression.Constant constant
                 && LosslessCasts.stripCasts(expression) instanceof Expression.Parameter
-                && expression.type().equals(constant.type())) {
+                && expression.type().hasSameRepresentation(constant.type())) {
             return constants.computeIfAbsent(expression, _ -> constant);
         }
         List<Expression> indexedOperands = Expressions.getOperands(indexed);

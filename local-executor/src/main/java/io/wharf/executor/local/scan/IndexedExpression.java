@@ -71,7 +71,7 @@ record IndexedExpression(Symbol argument, Expression body) implements ColumnFunc
     @Override
     public @Nullable ColumnVector tryApply(ColumnVector values) {
         // A file can be warmed for a function that was used before the column's type changed.
-        if (!values.getType().equals(argument.type())) {
+        if (!values.getType().hasSameRepresentation(argument.type())) {
             return null;
         }
         long startNanos = System.nanoTime();
