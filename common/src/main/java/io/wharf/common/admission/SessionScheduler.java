@@ -65,7 +65,7 @@ public final class SessionScheduler {
     /** The part of {@link #slowRunNanos} of the requests that run in order of arrival. */
     private final AtomicLong orderedRunNanos = new AtomicLong();
 
-    /** How long the latest new request that passed through the queue has waited. */
+    /** How long the latest new request has waited for its admission, or 0 if a session has ended since. */
     private volatile long lastDelayNanos;
 
     /** Excludes the requests that are refused on arrival, which would otherwise cause each other's refusal. */
@@ -123,7 +123,6 @@ public final class SessionScheduler {
         fastPool.submitContinuation(
                 () -> {
                     waitingNewRequestCount.decrement();
-                    lastDelayNanos = System.nanoTime() - arrivalNanos;
                     continuation.run();
                 },
                 arrivalNanos + NEW_REQUEST_OFFSET_NANOS);
@@ -134,6 +133,11 @@ public final class SessionScheduler {
         return lastDelayNanos > limits.overloadDelay().toNanos()
                 && waitingNewRequestCount.sum() > limits.guaranteedWaitingCount()
                 && fastDetector.isOverloaded();
+    }
+
+    /** A closing connection waits like a new request, so the queue may hold nothing else. */
+    void recordSessionEnd() {
+        lastDelayNanos = 0;
     }
 
     private void detectPause() {
@@ -198,14 +202,18 @@ public final class SessionScheduler {
         return fastPool.getWaitingCount() > 0;
     }
 
+    /** A refusal shortens only the wait of the requests behind it, so a request with few of those is admitted. */
     boolean tryAdmitNewRequest(long arrivalNanos, long delayNanos) {
         long nowNanos = System.nanoTime();
+        lastDelayNanos = delayNanos;
         if (!slowDetector
                 .hasStartedWarmup()) { // The first slow statements of a node that has long been under load need no
             // warm-up.
             slowDetector.addSample(nowNanos, 0, 0);
         }
-        boolean admitted = fastDetector.tryAdmit(nowNanos, arrivalNanos, fastPool.getWaitingCount(), delayNanos);
+        int waitingCount = fastPool.getWaitingCount();
+        boolean admitted = fastDetector.tryAdmit(nowNanos, arrivalNanos, waitingCount, delayNanos)
+                || waitingCount <= limits.guaranteedWaitingCount();
         if (!admitted) {
             separationEndNanos = nowNanos + SEPARATION_NANOS;
         }

@@ -52,7 +52,10 @@ public final class SessionThread {
         try {
             Executor executor = this::submitContinuation;
             return ((Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor))
-                    .unstarted(() -> ScopedValue.where(CURRENT, this).run(task));
+                    .unstarted(() -> {
+                        ScopedValue.where(CURRENT, this).run(task);
+                        scheduler.recordSessionEnd();
+                    });
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException("cannot create a virtual thread", exception);
         }
@@ -70,6 +73,11 @@ public final class SessionThread {
 
     /** Returns whether to admit the request that has just arrived. */
     public boolean tryAdmitRequest() {
+        if (refusedOnArrival && !scheduler.refusesOnArrival()) {
+            // The backlog at its arrival may have consisted of closing connections.
+            refusedOnArrival = false;
+            awaitsRequest = true;
+        }
         if (awaitsRequest && scheduler.hasWaitingRequests()) {
             // The request was read without blocking, so it has not passed through the queue yet.
             yieldCarrier();

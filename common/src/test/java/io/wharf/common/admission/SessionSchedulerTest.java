@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -68,6 +69,38 @@ class SessionSchedulerTest {
             });
         }
         assertThat(firstRefusalDelayNanos.join()).isZero();
+    }
+
+    @Test
+    void admitsALoneRequestBehindTheClosingSessionsOfAnOverload() throws InterruptedException {
+        int sessionCount = 200;
+        CompletableFuture<Boolean> refused = new CompletableFuture<>();
+        CompletableFuture<Boolean> closeRequested = new CompletableFuture<>();
+        CountDownLatch idleSessions = new CountDownLatch(sessionCount);
+        for (int index = 0; index < sessionCount; index++) {
+            startSession(session -> {
+                while (!refused.isDone()) {
+                    if (!session.tryAdmitRequest()) {
+                        refused.complete(true);
+                    }
+                    occupyCarrier(1);
+                    session.finishRequest(false);
+                }
+                idleSessions.countDown();
+                closeRequested.join();
+                occupyCarrier(1);
+            });
+        }
+        idleSessions.await();
+        stopped = true;
+        closeRequested.complete(true);
+
+        CompletableFuture<Boolean> admitted = new CompletableFuture<>();
+        new SessionThread(scheduler)
+                .createThread(() -> admitted.complete(SessionThread.getCurrent().tryAdmitRequest()))
+                .start();
+
+        assertThat(admitted.join()).isTrue();
     }
 
     @Test
