@@ -8,4 +8,4 @@ With everything on S3 Standard the ingest p99 was 283 ms, because a commit takes
 | Reads during a move | Always the storage nodes first. A move copies and then deletes, so no read misses. It costs one request to them for each read of the bucket | A final "bucket only" state, which is wrong after a paused node's late upload |
 | Checkpoints in an outage | They stay on the storage nodes | Failing them, after which an owner refuses commits at 20,000 entries |
 | A copy of the storage disks | It is refused by its addresses | The cluster id alone, which a copy shares |
-| A copy with the same addresses, as in another namespace of a container cluster | A counter that rises in the catalog and then in the bucket, so an older copy is behind. Only a rollback of the catalog can refuse the original | A random token in both, which a crash between the two writes would make unequal; an id of each machine, which changes in ordinary restarts |
+| A copy with the same addresses, as in another namespace of a container cluster | A [random token](bugs/storage/copies-share-data-bucket.md), of which the catalog keeps the previous and the next | A counter, which two copies raise to the same value; one token in both, which a crash between the two writes would make unequal; an id of each machine, which changes in ordinary restarts |

@@ -5,6 +5,7 @@ import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bucket that holds the data objects of a cluster whose log is on storage nodes. The catalog records whether the cluster has
- * attached one, which is permanent. A process uses its configured bucket only after finding the cluster's claim in it. Thread-safe.
+ * attached one, which is permanent. A process uses its configured bucket only after finding the cluster's claim in it, and
+ * only while the catalog knows its {@link BucketToken}. Thread-safe.
  */
 public final class DataBucket {
     private static final String ATTACHMENT_KEY = "catalog/data-bucket";
@@ -35,21 +37,32 @@ public final class DataBucket {
 
     private record Claim(List<String> storageAddresses) {}
 
-    /** Rises first in the catalog and then in the bucket, so only an outdated copy of the catalog has a lower one than the bucket. */
+    /**
+     * Rises first in the catalog and then in the bucket, so only an outdated copy of the catalog has a lower one than the bucket. Nodes
+     * of cluster format 4 know no token, and raise and check only this.
+     */
     private record Generation(long number) {
         static final Generation INITIAL = new Generation(0);
     }
 
     private record Reader(int processToken, String location) {}
 
+    private final ObjectStore logStore;
     private final Catalog catalog;
     private final JsonObjects catalogObjects;
     private final @Nullable Connection connection;
     private volatile Optional<Attachment> attachment = Optional.empty();
-    private volatile boolean verified;
+    private volatile boolean hasBeenVerified;
+
+    /** Why the last check failed, or empty. */
+    private volatile String refusal = "";
+
+    /** The token at the last {@link #advanceGeneration} or {@link #maintainGeneration}, or null before the first. */
+    private volatile @Nullable String lastToken;
 
     /** {@code connection} is null if the process has no bucket configured. */
     public DataBucket(ObjectStore logStore, @Nullable Connection connection) {
+        this.logStore = logStore;
         this.catalog = new Catalog(logStore);
         this.catalogObjects = new JsonObjects(logStore);
         this.connection = connection;
@@ -59,16 +72,21 @@ public final class DataBucket {
         return connection != null;
     }
 
-    /** Returns empty only if no bucket was attached before the call. Throws 55000 if this process has another bucket, or none. */
+    /** Returns why this process may not use the bucket that it used earlier, or an empty string. */
+    public String getRefusal() {
+        return refusal;
+    }
+
+    /**
+     * Returns empty only if no bucket was attached before the call. Throws 55000 if this process has another bucket, or none. A
+     * bucket that was once accepted, and then fails a check, is unavailable until it passes again.
+     */
     public Optional<ObjectStore> findStore() {
-        return findAttachment().map(attached -> {
-            Connection configured = getConnection();
-            if (!verified) {
-                checkGeneration(configured);
-                verifyClaim(configured, attached);
-                verified = true;
+        return findAttachment().map(_ -> {
+            if (!hasBeenVerified || !refusal.isEmpty()) {
+                var _ = verifyBucket();
             }
-            return configured.store();
+            return new CheckedBucketStore(getConnection().store(), this);
         });
     }
 
@@ -114,25 +132,93 @@ public final class DataBucket {
         findAttachment().ifPresent(attached -> {
             var _ = readClaim(getConnection(), attached);
             writeClaim(getConnection());
+            createToken().adoptToken();
             raiseGeneration(getConnection(), readBucketGeneration(getConnection()));
         });
     }
 
-    /** Outdates all existing copies of the storage disks. Throws 55000, as does each later use of the bucket, if this is such a copy. */
+    /** Outdates all existing copies of the storage disks. Throws as {@link #findStore} does if this is such a copy. */
     public void advanceGeneration() {
-        if (findStore().isPresent()) {
-            checkGeneration(getConnection());
+        if (findAttachment().isPresent()) {
+            var _ = verifyBucket();
             raiseGeneration(getConnection(), 0);
         }
     }
 
+    /** Checks the bucket, and advances its generation unless another process has done so since the previous call. */
+    public void maintainGeneration() {
+        if (findAttachment().isPresent()) {
+            String token = verifyBucket();
+            if (lastToken == null || token.equals(lastToken)) {
+                raiseGeneration(getConnection(), 0);
+            } else {
+                lastToken = token;
+            }
+        }
+    }
+
+    /** A process changes no object before it has outdated the other copies, which may have started at the same time. */
+    void prepareChange() {
+        if (lastToken == null) {
+            advanceGeneration();
+        } else {
+            checkToken();
+        }
+    }
+
+    void checkToken() {
+        if (createToken().findKnownToken().orElse(BucketToken.ABSENT).equals(BucketToken.ABSENT)) {
+            var _ = verifyBucket();
+        }
+    }
+
+    /** Runs all checks, and returns the bucket's token. */
+    private String verifyBucket() {
+        Connection configured = getConnection();
+        try {
+            checkGeneration(configured);
+            verifyClaim(configured, findAttachment().orElseThrow());
+            String token = createToken().findKnownToken().orElseThrow(this::createTokenError);
+            hasBeenVerified = true;
+            refusal = "";
+            return token;
+        } catch (WharfException error) {
+            throw convertRefusal(error);
+        }
+    }
+
+    private RuntimeException convertRefusal(WharfException error) {
+        if (!hasBeenVerified || error.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+            return error;
+        }
+        refusal = String.valueOf(error.getMessage());
+        return new StoreUnavailableException(refusal, error);
+    }
+
+    private BucketToken createToken() {
+        return new BucketToken(logStore, getConnection().store());
+    }
+
+    private WharfException createTokenError() {
+        return createStateError(
+                "%s has a token that the storage disks do not know, so either they or the bucket are an outdated copy. If both are the right ones, and no other copy of the disks runs, run wharf cluster claim-bucket, and then wharf verify"
+                        .formatted(getConnection().location()));
+    }
+
+    /** The token comes first, so that a copy that has lost the bucket cannot outdate its holder. */
     private void raiseGeneration(Connection configured, long minNumber) {
+        lastToken = createToken().replaceToken().orElseThrow(() -> convertRefusal(createTokenError()));
         Generation generation = catalogObjects.updateValue(
                 CATALOG_GENERATION_KEY,
                 Generation.class,
                 Generation.INITIAL,
                 stored -> new Generation(Math.max(stored.number(), minNumber) + 1));
-        new JsonObjects(configured.store()).writeValue(BUCKET_GENERATION_KEY, generation);
+        var _ = new JsonObjects(configured.store())
+                .updateValue(
+                        BUCKET_GENERATION_KEY,
+                        Generation.class,
+                        Generation.INITIAL,
+                        stored -> stored.number() < generation.number() ? generation : stored);
     }
 
     private void checkGeneration(Connection configured) {
@@ -142,7 +228,6 @@ public final class DataBucket {
                 .orElse(Generation.INITIAL)
                 .number();
         if (catalogNumber < bucketNumber) {
-            verified = false;
             throw createStateError(
                     "%s has generation %d, but the storage disks have %d, so they are an outdated copy and must not share it. %s"
                             .formatted(

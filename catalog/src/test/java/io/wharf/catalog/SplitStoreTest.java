@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.WharfException;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ObjectStore.ObjectPage;
 import io.wharf.store.StoreUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,12 +187,114 @@ class SplitStoreTest {
         assertThatThrownBy(() -> createStore(bucket, "a:1").getObject(FILE_KEY)).hasMessageContaining("outdated copy");
     }
 
+    @Test
+    void usesNoBucketThatIsTemporarilyEmpty() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        Map<String, ByteString> objects = readObjects(bucket);
+        for (Runnable request : List.<Runnable>of(
+                () -> store.putObject(FILE_KEY + "2", CONTENT),
+                () -> store.getObject(FILE_KEY),
+                () -> store.getRange(FILE_KEY, 0, 1),
+                () -> store.listAllObjects(DATA_PREFIX),
+                () -> store.deleteObject(FILE_KEY),
+                store.bucket()::advanceGeneration)) {
+            replaceObjects(Map.of());
+            assertThatThrownBy(request::run).isInstanceOf(StoreUnavailableException.class);
+            assertThat(readObjects(bucket)).isEmpty();
+            replaceObjects(objects);
+            assertThat(store.getObject(FILE_KEY)).isPresent();
+        }
+    }
+
+    @Test
+    void acknowledgesNoWriteIfTheBucketWasReplacedAfterItsCheck() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        bucket.afterRead = () -> {
+            bucket.afterRead = () -> {};
+            replaceObjects(Map.of());
+        };
+        store.putObject(CHUNK_KEY, CONTENT);
+        assertThat(listKeys(logStore)).containsExactly(CHUNK_KEY);
+    }
+
+    @Test
+    void refusesAnOldReplicaOfTheBucket() {
+        store.bucket().attachToNewCluster();
+        Map<String, ByteString> oldObjects = readObjects(bucket);
+        store.bucket().advanceGeneration();
+        store.bucket().advanceGeneration();
+        replaceObjects(oldObjects);
+
+        assertThatThrownBy(() -> store.putObject(FILE_KEY, CONTENT)).isInstanceOf(StoreUnavailableException.class);
+        assertThatThrownBy(createStore(bucket, "a:1").bucket()::advanceGeneration)
+                .hasMessageContaining("claim-bucket");
+        store.bucket().transferClaim();
+        store.putObject(FILE_KEY, CONTENT);
+    }
+
+    /** The second copy starts between any two requests of the first. */
+    @Test
+    void givesTheBucketToOneOfTwoCopiesThatStartTogether() {
+        store.bucket().attachToNewCluster();
+        Map<String, ByteString> objects = readObjects(bucket);
+        for (int precedingReadCount = 1; ; precedingReadCount++) {
+            replaceObjects(objects);
+            List<SplitStore> copies = List.of(copyCluster("a:1"), copyCluster("a:1"));
+            AtomicInteger remainingReadCount = new AtomicInteger(precedingReadCount);
+            bucket.afterRead = () -> {
+                if (remainingReadCount.decrementAndGet() == 0) {
+                    var _ = succeeds(copies.getLast().bucket()::advanceGeneration);
+                }
+            };
+            var _ = succeeds(copies.getFirst().bucket()::advanceGeneration);
+            bucket.afterRead = () -> {};
+            if (remainingReadCount.get() > 0) {
+                return;
+            }
+            assertThat(copies)
+                    .as("the copies that can delete, after %d reads", precedingReadCount)
+                    .filteredOn(copy -> succeeds(() -> copy.deleteObject(FILE_KEY)))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void refusesEveryProcessOfACopyThatHasLostTheBucket() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        copyCluster("a:1").bucket().transferClaim();
+
+        assertThatThrownBy(() -> store.deleteObjects(List.of(FILE_KEY))).hasMessageContaining("outdated copy");
+        assertThat(listKeys(bucket)).containsExactly(FILE_KEY);
+    }
+
+    private static boolean succeeds(Runnable request) {
+        try {
+            request.run();
+            return true;
+        } catch (WharfException | StoreUnavailableException refusal) {
+            assertThat(refusal).hasMessageContaining("outdated copy");
+            return false;
+        }
+    }
+
+    private static Map<String, ByteString> readObjects(ObjectStore source) {
+        return source.listAllObjects("").stream()
+                .collect(Collectors.toMap(
+                        ObjectStore.ObjectSummary::key,
+                        object -> source.getObject(object.key()).orElseThrow().content()));
+    }
+
+    private void replaceObjects(Map<String, ByteString> objects) {
+        readObjects(bucket).keySet().forEach(bucket::deleteObject);
+        objects.forEach(bucket::putObject);
+    }
+
     private SplitStore copyCluster(String address) {
         ObjectStore copiedLogStore = new InMemoryObjectStore();
-        logStore.listAllObjects("")
-                .forEach(object -> copiedLogStore.putObject(
-                        object.key(),
-                        logStore.getObject(object.key()).orElseThrow().content()));
+        readObjects(logStore).forEach(copiedLogStore::putObject);
         return new SplitStore(
                 copiedLogStore,
                 new DataBucket(

@@ -6,11 +6,10 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Periodically advances the generation of the data bucket, so that every copy of the storage disks falls behind it. */
+/** Periodically checks the data bucket and advances its generation, so that every copy of the storage disks falls behind it. */
 final class BucketHeartbeat implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BucketHeartbeat.class);
     private static final Duration INTERVAL = Duration.ofSeconds(10);
@@ -18,13 +17,10 @@ final class BucketHeartbeat implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("bucket-heartbeat").daemon().factory());
 
-    /** {@code isResponsible} limits the requests to one node. Several at once are harmless. */
-    BucketHeartbeat(DataBucket bucket, BooleanSupplier isResponsible) {
+    BucketHeartbeat(DataBucket bucket) {
         Runnable task = () -> {
             try {
-                if (isResponsible.getAsBoolean()) {
-                    bucket.advanceGeneration();
-                }
+                bucket.maintainGeneration();
             } catch (RuntimeException e) {
                 LOG.warn("cannot advance the generation of the data bucket: {}", e.getMessage());
             }

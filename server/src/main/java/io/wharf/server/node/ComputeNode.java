@@ -182,10 +182,7 @@ public record ComputeNode(
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
         if (store.bucket().isConfigured()) {
-            runtime.addService(new BucketHeartbeat(
-                    store.bucket(),
-                    () -> commits.getTopology().getUpNodes().stream()
-                            .allMatch(node -> address.nodeId().compareTo(node.getNodeId()) <= 0)));
+            runtime.addService(new BucketHeartbeat(store.bucket()));
         }
         commits.setPrefetchListener(executor::warmFiles);
         DistributedWriter writeSplitter = scans.joinGroup(
@@ -254,7 +251,9 @@ public record ComputeNode(
         engine.supplySystemTable("wharf_index_advice", localExecutor.getColumnCache()::listUnindexedScans);
         runtime.serveConsole(
                 new ConsoleHandler(engine, address.groupName(), sampler, subscriptions, new RestCatalog(commits)));
-        runtime.setCauseSupplier(() -> describeOversizedDatabases(commits.countOversizedDatabases()));
+        runtime.setCauseSupplier(() -> store.bucket().getRefusal().isEmpty()
+                ? describeOversizedDatabases(commits.countOversizedDatabases())
+                : "it may not use the data bucket, which is emptied, outdated or held by another copy of the cluster. Its log has the cause");
         runtime.markStarted(() -> !logStore.isAvailable()
                 ? NodeState.UNAVAILABLE
                 : commits.getTopology().isReplaced(commits.getNode())
@@ -289,7 +288,11 @@ public record ComputeNode(
             if (bucket.findStore().isEmpty() && bucket.isConfigured()) {
                 LOG.warn("storage.data_s3 is not used until wharf cluster move-data has run");
             }
+            bucket.advanceGeneration();
         } catch (StoreUnavailableException e) {
+            if (e.getCause() instanceof WharfException refusal && !bucket.getRefusal().isEmpty()) {
+                throw refusal;
+            }
             LOG.warn("cannot check the data bucket: {}", e.getMessage());
         }
     }
