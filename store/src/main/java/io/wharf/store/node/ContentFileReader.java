@@ -11,10 +11,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +64,7 @@ final class ContentFileReader implements AutoCloseable {
         Path recordsPath = directory.openRecordsDirectory();
         scratchDirectory = recordsPath.resolve("salvage-scratch");
         NodeDirectory.deleteTree(scratchDirectory);
-        blobFiles = listFiles(recordsPath, "blob");
+        blobFiles = listRecordFiles(recordsPath, "blob");
         blobIndex =
                 RocksRowStore.openUnsyncedRows(directory, Files.createDirectories(scratchDirectory.resolve("index")));
         tableOptions = new Options();
@@ -69,8 +72,8 @@ final class ContentFileReader implements AutoCloseable {
             for (int fileIndex = 0; fileIndex < blobFiles.size(); fileIndex++) {
                 blobIndex.writeRows(indexBlobFile(fileIndex));
             }
-            listFiles(recordsPath, "sst").forEach(this::openTable);
-            for (Path logFile : listFiles(recordsPath, "log")) {
+            listRecordFiles(recordsPath, "sst").forEach(this::openTable);
+            for (Path logFile : listRecordFiles(recordsPath, "log")) {
                 replayLog(logFile);
             }
         } catch (IOException | RuntimeException e) {
@@ -94,7 +97,7 @@ final class ContentFileReader implements AutoCloseable {
 
     /** RocksDB reads a log only while it recovers, so the log replaces those of an empty database. */
     private void replayLog(Path logFile) throws IOException {
-        Path database = Files.createDirectory(scratchDirectory.resolve(logFile.getFileName()));
+        Path database = Files.createTempDirectory(scratchDirectory, "log");
         RocksRowStore.createEmptyDatabase(directory, database);
         for (Path emptyLog : listFiles(database, "log")) {
             Files.delete(emptyLog);
@@ -188,6 +191,18 @@ final class ContentFileReader implements AutoCloseable {
         if (Integer.rotateRight((int) checksum.getValue(), 15) + 0xa282ead8 != expectedChecksum) {
             throw new IOException("checksum mismatch in the blob at offset " + blobOffset);
         }
+    }
+
+    /** Includes the {@link PreservedFiles}, and lists a file with several links once. */
+    private static List<Path> listRecordFiles(Path recordsPath, String extension) throws IOException {
+        Map<Object, Path> filesByKey = new LinkedHashMap<>();
+        for (Path parent : PreservedFiles.listDirectories(recordsPath)) {
+            for (Path file : listFiles(parent, extension)) {
+                filesByKey.putIfAbsent(
+                        Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).fileKey(), file);
+            }
+        }
+        return List.copyOf(filesByKey.values());
     }
 
     private static List<Path> listFiles(Path parent, String extension) throws IOException {

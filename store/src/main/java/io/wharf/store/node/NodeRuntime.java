@@ -51,6 +51,7 @@ final class NodeRuntime implements AutoCloseable {
         this.directory = directory;
         this.environment = environment;
 
+        PreservedFiles preservedFiles = new PreservedFiles(directory.openRecordsDirectory());
         // The database's lock keeps a second process away from the blob files too.
         rows = new RocksRowStore(directory);
         BulkWritePacer pacer = new BulkWritePacer(Ticker.systemTicker());
@@ -61,6 +62,7 @@ final class NodeRuntime implements AutoCloseable {
                     .readFormattedNodeCount()
                     .ifPresent(nodeCount -> NodeRows.upgradeRows(ShardLayout.createInitial(nodeCount), rows));
             NodeRows.verifyRows(rows);
+            preservedFiles.releaseRecoveredFiles(rows);
             mirroredRows = new MirroredRowStore(directory, rows);
         } catch (IOException | RuntimeException e) {
             rows.close();
@@ -85,6 +87,13 @@ final class NodeRuntime implements AutoCloseable {
                         () -> directory.raiseClusterFormat(replicas.findMap()
                                 .map(ShardMap::getFormatVersion)
                                 .orElse(0))));
+        startThread(
+                "release",
+                () -> repeatTask(RECLAIM_INTERVAL, () -> {
+                    if (tasks.isUp()) {
+                        preservedFiles.releaseAllFiles();
+                    }
+                }));
         Scrubber scrubber = new Scrubber(config, replicas, blobs, environment, this::reportSuspectBlob);
         startThread("scrub", () -> repeatTask(config.scrubInterval(), scrubber::scrubNode));
         ContentEraser eraser = new ContentEraser(directory, rows, tasks::isUp);

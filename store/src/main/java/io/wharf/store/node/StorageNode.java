@@ -154,22 +154,23 @@ public final class StorageNode implements AutoCloseable {
     /** Returns the number of lost values. */
     private int salvageRecords() throws IOException {
         int lostValueCount;
-        try (RocksRowStore source = RocksRowStore.openCorruptRows(directory);
-                RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
-            lostValueCount = RowSalvage.copyRows(source, target);
-        } catch (CorruptRecordException e) {
-            LOG.warn("reading the mirror of the records in {}: {}", config.directory(), e.getMessage());
-            lostValueCount = salvageFromMirror();
+        try (ContentFileReader content = new ContentFileReader(directory)) {
+            try (RocksRowStore source = RocksRowStore.openCorruptRows(directory)) {
+                lostValueCount = copyReadableRows(source, content);
+            } catch (CorruptRecordException e) {
+                LOG.warn("reading the mirror of the records in {}: {}", config.directory(), e.getMessage());
+                try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory)) {
+                    lostValueCount = copyReadableRows(mirror, content);
+                }
+            }
         }
         directory.installSalvagedRecords();
         return lostValueCount;
     }
 
-    private int salvageFromMirror() throws IOException {
-        try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory);
-                ContentFileReader content = new ContentFileReader(directory);
-                RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
-            return RowSalvage.copyRows(mirror, content::findRow, target);
+    private int copyReadableRows(RocksRowStore source, ContentFileReader content) throws IOException {
+        try (RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
+            return RowSalvage.copyRows(source, content::findRow, target);
         }
     }
 

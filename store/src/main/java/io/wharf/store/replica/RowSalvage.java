@@ -37,13 +37,17 @@ public final class RowSalvage {
      */
     @CanIgnoreReturnValue
     public static int copyRows(RowStore source, RowStore target) {
-        return copyRows(source, source::getRow, target);
+        return copyRows(source, _ -> null, target);
     }
 
-    /** Reads the content rows with {@code contentReader}. Their keys include the write id, so an outdated store will do. */
+    /** Reads the content rows that {@code source} lacks with {@code contentReader}. Their keys include the write id, so an outdated store will do. */
     public static int copyRows(
             RowStore source, Function<ByteString, @Nullable ByteString> contentReader, RowStore target) {
-        RowSalvage salvage = new RowSalvage(contentReader, target);
+        RowSalvage salvage = new RowSalvage(
+                key -> tryRead(() -> Optional.ofNullable(source.getRow(key)))
+                        .flatMap(Function.identity())
+                        .orElseGet(() -> contentReader.apply(key)),
+                target);
         NodeRows.readMap(source).ifPresent(map -> {
             List<RecordTable> sourceTables = NodeRows.openPartitions(map, source, Map.of());
             List<RecordTable> targetTables = NodeRows.openPartitions(map, target, salvage.batch);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -94,6 +95,29 @@ class MetadataDamageTest extends StorageClusterFixture {
         putLogAndBlob("in-write-ahead-log");
         List.of(0, 1).forEach(cluster::stopNode);
         damageFiles("records", namePart, false);
+
+        replaceFirstDiskAndStartNodes();
+
+        verifyObjects();
+    }
+
+    /** RocksDB takes a short manifest as complete, and an open for writing deletes the files that it does not list. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 100, 250, 400})
+    void keepsKeysThatTheThirdNodeMissedAfterTheManifestLostItsEnd(int lostByteCount) throws IOException {
+        cluster.stopNode(2);
+        putObject("in-table-file", 100);
+        putLogAndBlob("in-blob-file");
+        AWAIT.until(() -> cluster.getStatus(0).excludedNodes().contains(2));
+        restartNode(1);
+        List.of(0, 1).forEach(cluster::stopNode);
+        for (Path file : listFiles(1, "records")) {
+            if (file.getFileName().toString().startsWith("MANIFEST")) {
+                try (FileChannel manifest = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    manifest.truncate(manifest.size() - lostByteCount);
+                }
+            }
+        }
 
         replaceFirstDiskAndStartNodes();
 
