@@ -6,7 +6,7 @@
 
 **Cause.** After a lost response, a store's repeated conditional put reports a mismatch. The session recognized its own change only if no other change had followed it.
 
-**Fix.** The policy lists the ids of its last 64 transactions. After more changes than that between two attempts, the old behavior remains.
+**Fix.** The policy lists the ids of its last 64 transactions. After more changes than that between two attempts, the outcome is [unknown](../access-control/repeated-role-change-undoes-later-one.md).
 
 **Cost.** Up to 2.5 kB in the policy, in a new optional field.
 

@@ -14,8 +14,10 @@ import io.wharf.data.Generator;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,10 +95,13 @@ public final class Counters {
                 .orElseGet(() -> readBound(counterId));
     }
 
-    /** Like {@link #takeNumber}, but returns the value of {@code generator} for that number. */
-    long takeValue(Generator generator) {
+    /**
+     * Like {@link #takeNumber}, but returns the value of {@code generator} for that number. A block is compared with the stored reset
+     * whenever {@code topologyRevision} rises, because a node that failed during a reset has not made the others discard theirs.
+     */
+    long takeValue(Generator generator, long topologyRevision) {
         Block block = blocks.get(generator.counterId(), Block::new);
-        return block.takeValue(generator, block.lastFailure);
+        return block.takeValue(generator, topologyRevision, block.lastFailure);
     }
 
     Generator.State readState(Generator generator) {
@@ -108,13 +113,17 @@ public final class Counters {
     /** Gives {@code state} to the blocks that are reserved from now on. The caller makes each node call {@link #discardBlock}. */
     void resetState(long counterId, Generator.State state) {
         String reservationId = UUID.randomUUID().toString();
+        AtomicLong attemptedNumber = new AtomicLong(Long.MAX_VALUE);
         StoredCounter counter =
                 objects.updateValue(log.getCounterPrefix() + counterId, StoredCounter.class, ABSENT, stored -> {
-                    if (stored.reservationId().equals(reservationId)) {
+                    // A refused write may have been applied. Such a reset is either this one, or one that replaces it.
+                    Reset storedReset = stored.reset();
+                    if (storedReset != null && storedReset.number() >= attemptedNumber.get()) {
                         return stored;
                     }
                     // It skips one number, so that the numbers of resets are in their order.
                     long limit = (stored.equals(ABSENT) ? readBound(counterId).limit() : stored.limit()) + 1;
+                    attemptedNumber.set(limit);
                     return new StoredCounter(limit, reservationId, new Reset(limit, state));
                 });
         raiseBound(counterId, new StoredBound(counter.limit(), counter.reset()));
@@ -184,6 +193,7 @@ public final class Counters {
         private long bound;
         private long size;
         private long reservedAtNanos;
+        private long checkedRevision;
         private @Nullable Reset reset;
         private volatile @Nullable StoreUnavailableException lastFailure;
 
@@ -198,21 +208,38 @@ public final class Counters {
          */
         synchronized long takeNumber(@Nullable StoreUnavailableException earlierFailure) {
             if (next == limit) {
-                StoreUnavailableException failure = lastFailure;
-                if (failure != null && !failure.equals(earlierFailure)) {
-                    throw failure;
-                }
-                try {
-                    reserveNumbers();
-                } catch (StoreUnavailableException e) {
-                    lastFailure = e;
-                    throw e;
-                }
+                runRequest(this::reserveNumbers, earlierFailure);
             }
             return next++;
         }
 
-        synchronized long takeValue(Generator generator, @Nullable StoreUnavailableException earlierFailure) {
+        private void runRequest(Runnable request, @Nullable StoreUnavailableException earlierFailure) {
+            StoreUnavailableException failure = lastFailure;
+            if (failure != null && !failure.equals(earlierFailure)) {
+                throw failure;
+            }
+            try {
+                request.run();
+            } catch (StoreUnavailableException e) {
+                lastFailure = e;
+                throw e;
+            }
+        }
+
+        private void discardNumbersAfterReset() {
+            if (!Objects.equals(readReservedRange(counterId).reset(), reset)) {
+                next = limit;
+            }
+        }
+
+        synchronized long takeValue(
+                Generator generator, long topologyRevision, @Nullable StoreUnavailableException earlierFailure) {
+            if (topologyRevision > checkedRevision) {
+                if (next < limit) {
+                    runRequest(this::discardNumbersAfterReset, earlierFailure);
+                }
+                checkedRevision = topologyRevision;
+            }
             long number = takeNumber(earlierFailure);
             Reset origin = selectOrigin(generator, reset);
             return generator.computeValue(origin.state, number - origin.number);

@@ -6,6 +6,9 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Topology;
+import io.wharf.common.Cancellation;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -45,12 +48,13 @@ public final class Generators {
     public long takeValue(Generator generator) {
         NodeRecord self = node.membership().getNode();
         long incarnation = self.incarnation();
-        if (!node.membership().refreshTopology(BLOCK_LEASE).isUp(self) || incarnation != blockIncarnation) {
+        Topology topology = node.membership().refreshTopology(BLOCK_LEASE);
+        if (!topology.isUp(self) || incarnation != blockIncarnation) {
             // No setState has waited for this node while it was evicted.
             counters.discardAllBlocks();
             blockIncarnation = incarnation;
         }
-        return counters.takeValue(generator);
+        return counters.takeValue(generator, topology.revision());
     }
 
     /** Returns the state after all values that any node has reserved. */
@@ -58,9 +62,29 @@ public final class Generators {
         return counters.readState(generator);
     }
 
-    /** Returns once every node that is up continues from {@code state}. Throws 40003 if one neither responds nor is evicted. */
+    /** Returns once every node that is up continues from {@code state}. It cannot be cancelled, and each failure is 40003. */
     public void setState(Generator generator, Generator.State state) {
-        counters.resetState(generator.counterId(), state);
+        try {
+            var _ = Cancellation.runUncancellably(() -> {
+                try {
+                    counters.resetState(generator.counterId(), state);
+                } finally {
+                    // A write that failed may have been applied.
+                    discardBlocks(generator);
+                }
+                return true;
+            });
+        } catch (WharfException | StoreUnavailableException e) {
+            throw new WharfException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the outcome of setval is unknown: " + e.getMessage(),
+                            e)
+                    .withHint("Call setval again.");
+        }
+    }
+
+    /** Throws if a node neither responds nor is evicted. */
+    private void discardBlocks(Generator generator) {
         counters.discardBlock(generator.counterId());
         ByteString request = ByteString.copyFromUtf8(generator.counterId() + "@" + databaseId);
         List<NodeRecord> pendingNodes =
@@ -89,8 +113,7 @@ public final class Generators {
                 throw new WharfException(
                                 SqlState.STATEMENT_COMPLETION_UNKNOWN,
                                 "node %s did not respond, and may still yield earlier values of %s"
-                                        .formatted(pendingNodes.getFirst().getNodeId(), generator.description()))
-                        .withHint("Call setval again.");
+                                        .formatted(pendingNodes.getFirst().getNodeId(), generator.description()));
             }
             Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         }

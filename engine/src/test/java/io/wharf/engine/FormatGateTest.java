@@ -2,7 +2,11 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.catalog.NodeRecord;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
 import java.nio.file.Path;
@@ -48,6 +52,35 @@ class FormatGateTest {
                 }
                 assertThat(session.queryValue("SELECT count(*) FROM t WHERE c < 'é'"))
                         .isEqualTo("1");
+            }
+        }
+    }
+
+    @Test
+    void keepsTheLockOfAnEvictedNodeWithoutAFence(@TempDir Path directory) {
+        try (TestCluster cluster = new TestCluster(
+                directory,
+                WriteLimits.createDefault(),
+                SessionMemory.Limits.createDefault(),
+                null,
+                true,
+                FormatFeature.LOCKS.getFormatVersion())) {
+            cluster.createDatabase("gated");
+            try (TestSession local = new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of());
+                    TestSession remote =
+                            new TestSession(cluster.getEngine(1), TestCluster.ADMIN_NAME, "gated", Map.of())) {
+                remote.execute("SELECT pg_advisory_lock(1)");
+                NodeRecord owner = cluster.getCommitService(0).getNode();
+                NodeRecord holder = cluster.getCommitService(1).getNode();
+                cluster.getCatalog().updateTopology(topology -> topology.evictNode(holder, owner));
+                await().until(() -> !cluster.getCommitService(0).getTopology().isUp(holder));
+
+                local.expectError("SELECT pg_advisory_lock(1)", "55000");
+                local.execute("SELECT pg_advisory_lock(2)");
+
+                cluster.getCatalog()
+                        .updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
+                local.execute("SELECT pg_advisory_lock(1)");
             }
         }
     }

@@ -42,6 +42,10 @@ final class DatabaseLocks {
     private final JsonObjects objects;
     private final String objectKey;
     private final Set<Entry> ownEntries = ConcurrentHashMap.newKeySet();
+
+    /** The results of {@link Entry#abandonEntry} that are not stored yet. */
+    private final Set<Entry> abandonedEntries = new HashSet<>();
+
     private final ReentrantLock updateLock = new ReentrantLock(true);
     private volatile Observation lastObservation = new Observation(LockTable.EMPTY, 0);
     private volatile boolean needsRepair;
@@ -69,7 +73,8 @@ final class DatabaseLocks {
         }
         updateLock.lock();
         try {
-            Set<Entry> stored = updateTable(table -> {
+            Set<Entry> stored = updateTable(storedTable -> {
+                LockTable table = new LockTable(removeEvictedEntries(storedTable, awaited), storedTable.repairId());
                 if (table.listBlockers(awaited).isEmpty()) {
                     return addEntry(Sets.difference(table.entries(), Set.of(awaited)), granted);
                 } else if (waits && table.causesDeadlock(awaited)) {
@@ -98,6 +103,19 @@ final class DatabaseLocks {
     void removeEntries(Set<Entry> entries) {
         if (ownEntries.removeAll(entries)) {
             writeOwnEntries();
+        }
+    }
+
+    /** Like {@link #removeEntries}, for a holder whose commit may still apply. The next holder fences that commit. */
+    void abandonEntries(Set<Entry> entries) {
+        updateLock.lock();
+        try {
+            entries.stream()
+                    .filter(entry -> entry.granted() && ownEntries.contains(entry))
+                    .forEach(entry -> abandonedEntries.add(entry.abandonEntry()));
+            removeEntries(entries);
+        } finally {
+            updateLock.unlock();
         }
     }
 
@@ -135,12 +153,14 @@ final class DatabaseLocks {
                         Set<Entry> entries = new HashSet<>(stored.entries());
                         entries.removeIf(entry -> entry.holder().isOnNode(node));
                         entries.addAll(ownEntries);
+                        entries.addAll(abandonedEntries);
                         return new LockTable(
                                 Set.copyOf(
-                                        update.apply(new LockTable(removeEvictedEntries(entries), stored.repairId()))),
+                                        update.apply(new LockTable(entries, stored.repairId()))),
                                 Objects.requireNonNullElse(repairId, stored.repairId()));
                     }));
             needsRepair = false;
+            abandonedEntries.clear();
             lastObservation = new Observation(updated, System.nanoTime());
             return updated.entries();
         } catch (RuntimeException e) {
@@ -149,11 +169,20 @@ final class DatabaseLocks {
         }
     }
 
-    /** The locks of a node that is down stay granted until an owner has committed the {@link LockFence}. */
-    private Set<Entry> removeEvictedEntries(Set<Entry> entries) {
+    /**
+     * The locks of a node that is down, and abandoned ones, stay granted until an owner has committed the {@link LockFence}. Throws 55000
+     * if one of them blocks {@code awaited}, and the cluster format has no fence.
+     */
+    private Set<Entry> removeEvictedEntries(LockTable table, Entry awaited) {
+        Set<Entry> entries = table.entries();
         Set<Entry> liveEntries = selectLiveEntries(entries);
-        if (Sets.difference(entries, liveEntries).stream().anyMatch(Entry::granted)
-                && commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.LOCK_FENCE)) {
+        Set<Entry> evictedEntries = Sets.difference(entries, liveEntries);
+        if (evictedEntries.stream().anyMatch(Entry::granted)) {
+            if (!commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.LOCK_FENCE)
+                    && new LockTable(evictedEntries, table.repairId()).listBlockers(awaited).isEmpty()) {
+                return entries;
+            }
+            commits.requireFeature(FormatFeature.LOCK_FENCE);
             try {
                 LockFence.replaceToken(database);
             } catch (WharfException _) {

@@ -14,7 +14,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the commits of a lock's holder before the release of that lock by its node's eviction. The database has a token, which changes
+ * Orders the commits of a lock's holder before the release of that lock by its node's eviction, or after an unknown outcome. The database has a token, which changes
  * before such a release. A holder reads the token, then confirms that its node is up, and commits only if the token is unchanged.
  */
 public final class LockFence implements Rebaser {

@@ -31,7 +31,14 @@ public record LockTable(Set<Entry> entries, String repairId) implements JsonObje
         }
     }
 
-    public record Entry(Holder holder, LockRequest request, boolean granted) {}
+    public record Entry(Holder holder, LockRequest request, boolean granted) {
+        private static final long UNUSED_INCARNATION = -1;
+
+        /** Returns this entry with a holder that is never up, so that only a {@link LockFence} releases it. */
+        Entry abandonEntry() {
+            return new Entry(new Holder(holder.nodeId, UNUSED_INCARNATION, holder.processId), request, granted);
+        }
+    }
 
     @Override
     public int getFormatVersion() {

@@ -37,6 +37,9 @@ public final class SessionLocks {
     /** Present while the session holds or awaits a lock. */
     private volatile LockTable.@Nullable Holder holder;
 
+    /** Whether a commit that the session sent under its locks may still apply. */
+    private boolean hasUndecidedCommit;
+
     /** Any thread may call {@code terminateSession}. */
     public SessionLocks(
             LockService service, Database database, int processId, Consumer<WharfException> terminateSession) {
@@ -114,6 +117,11 @@ public final class SessionLocks {
         return service.getDatabaseLocks(database).readEntries();
     }
 
+    /** Keeps other sessions from taking this session's locks until its last commit can no longer apply. */
+    public synchronized void recordUndecidedCommit() {
+        hasUndecidedCommit = hasLocks();
+    }
+
     public boolean hasLocks() {
         return holder != null;
     }
@@ -150,13 +158,18 @@ public final class SessionLocks {
         if (self == null) {
             return;
         }
-        service.getDatabaseLocks(database)
-                .removeEntries(requests.stream()
+        Set<LockTable.Entry> entries = requests.stream()
                         .filter(request -> !holdsLock(request))
                         .flatMap(request -> Stream.of(
                                 new LockTable.Entry(self, request, true), new LockTable.Entry(self, request, false)))
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.toSet());
+        if (hasUndecidedCommit) {
+            service.getDatabaseLocks(database).abandonEntries(entries);
+        } else {
+            service.getDatabaseLocks(database).removeEntries(entries);
+        }
         if (sessionLocks.isEmpty() && transactionLocks.isEmpty()) {
+            hasUndecidedCommit = false;
             holder = null;
             service.unregisterSession(this);
         }

@@ -1,10 +1,13 @@
 package io.wharf.engine.session;
 
 import io.wharf.catalog.AccessPolicy;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.engine.access.PolicyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +48,18 @@ final class SessionPolicies implements PolicyStore {
     void commitChanges() {
         // A store may repeat an update that it has applied, and a sequence of idempotent updates is not idempotent.
         String changeId = UUID.randomUUID().toString();
+        AtomicReference<@Nullable AccessPolicy> attemptedBase = new AtomicReference<>();
         committedPolicies.updatePolicy(policy -> {
-            AccessPolicy updated = policy.recentChangeIds().contains(changeId) ? policy : applyUpdates(policy);
+            if (policy.recentChangeIds().contains(changeId)) {
+                return policy;
+            }
+            AccessPolicy previousBase = attemptedBase.getAndSet(policy);
+            if (previousBase != null && !policy.listsAllChangesSince(previousBase)) {
+                throw new WharfException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the outcome of the change to roles or databases is unknown, because too many other changes followed its write");
+            }
+            AccessPolicy updated = applyUpdates(policy);
             return updated.equals(policy) ? policy : updated.recordChange(changeId);
         });
     }

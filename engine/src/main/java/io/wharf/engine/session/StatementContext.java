@@ -329,15 +329,7 @@ final class StatementContext implements SessionContext {
     @Override
     public synchronized void setGeneratorState(Generator generator, Generator.State state) {
         session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
-        try {
-            session.database.getDatabase().getGenerators().setState(generator, state);
-        } catch (StoreUnavailableException e) {
-            throw new WharfException(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the outcome of setval is unknown: " + e.getMessage(),
-                            e)
-                    .withHint("Call setval again.");
-        }
+        session.database.getDatabase().getGenerators().setState(generator, state);
         if (state.isCalled()) {
             getCurrentValues().recordSetValue(generator, state.lastValue());
         }

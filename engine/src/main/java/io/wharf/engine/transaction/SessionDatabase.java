@@ -135,19 +135,26 @@ public final class SessionDatabase {
     private boolean tryCommit(BooleanSupplier commit) {
         boolean wasSent = commitSent;
         commitSent = true;
+        boolean isDecided = false;
         admission.startCommit();
         try {
             boolean applied = commit.getAsBoolean();
+            isDecided = true;
             commitSent = wasSent || applied;
             return applied;
         } catch (WharfException e) {
-            commitSent = wasSent || UNDECIDED_STATES.contains(e.getSqlState());
+            isDecided = !UNDECIDED_STATES.contains(e.getSqlState());
+            commitSent = wasSent || !isDecided;
             throw e;
         } catch (StoreUnavailableException e) {
+            isDecided = true;
             commitSent = wasSent;
             throw e;
         } finally {
             admission.finishCommit();
+            if (!isDecided && locks != null) {
+                locks.recordUndecidedCommit();
+            }
         }
     }
 
