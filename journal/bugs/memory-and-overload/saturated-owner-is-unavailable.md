@@ -26,3 +26,8 @@ A longer ping timeout would queue writes while no owner works. Both codes mean t
 **Cost.** Point writes that have waited for 0.1 s are not combined while a commit is undecided.
 
 **Tests.** `SaturatedOwnerTest`, `StalledOwnerTest`, `FailoverTest.aSlowOwnerKeepsItsLeasesUntilItsSuccessorHasReadTheLogs`.
+
+## A slow node that also lacks CPU
+
+The discount for a lack of CPU also applied to the node's own decision to take its databases back. On an overloaded machine, `FailoverTest` saw an owner with writes of 400 ms
+take its lease back 1 s after its eviction, and lose it again. That the discount caused it was inferred from the code. Only the report to the watcher is discounted now; a node takes no lease back until a probe is fast.

@@ -130,7 +130,7 @@ public final class Membership {
     /** Returns whether the node is fast enough, and has been up long enough, to take back its group's databases. */
     public boolean isStable() {
         return topology.isUp(node)
-                && writeProbe.getSlowWriteNanos() == 0
+                && !writeProbe.hasSlowProbe()
                 && environment.ticker().read() - stableAtNanos >= 0;
     }
 

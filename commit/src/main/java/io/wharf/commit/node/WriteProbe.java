@@ -59,11 +59,16 @@ public final class WriteProbe {
      */
     public synchronized long getSlowWriteNanos() {
         long nowNanos = ticker.read();
-        long probeNanos = Math.max(lastProbeNanos, nowNanos - probeStartNanos.orElse(nowNanos));
+        long probeNanos = getProbeNanos(nowNanos);
         double commitNanos = THROUGHPUT_WINDOW_NANOS * CONTENT.size() / computeRecentBytes(nowNanos);
         return isSlow(probeNanos - THREAD_SWITCH_COUNT * responseDelayNanos.getAsLong())
                 ? Math.min(probeNanos, (long) commitNanos)
                 : 0;
+    }
+
+    /** Returns whether the last or the running probe is slow, whatever the cause. A lack of CPU can hide slow writes. */
+    synchronized boolean hasSlowProbe() {
+        return isSlow(getProbeNanos(ticker.read()));
     }
 
     public synchronized void recordCommittedBytes(int byteCount) {
@@ -89,7 +94,7 @@ public final class WriteProbe {
 
     /** Probes while commits are slow, and then until a probe is fast, so that a slow node takes no lease back. */
     public void probeIfSlow(boolean hasSlowCommits) {
-        if (hasSlowCommits || getSlowWriteNanos() > 0) {
+        if (hasSlowCommits || hasSlowProbe()) {
             long probeNanos = startProbe();
             try {
                 probeNanos = measureProbeNanos();
@@ -141,6 +146,10 @@ public final class WriteProbe {
     private synchronized void finishProbe(long probeNanos) {
         probeStartNanos = OptionalLong.empty();
         lastProbeNanos = probeNanos;
+    }
+
+    private synchronized long getProbeNanos(long nowNanos) {
+        return Math.max(lastProbeNanos, nowNanos - probeStartNanos.orElse(nowNanos));
     }
 
     private boolean isSlow(long probeNanos) {

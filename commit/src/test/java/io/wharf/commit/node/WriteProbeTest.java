@@ -40,6 +40,19 @@ class WriteProbeTest {
     }
 
     @Test
+    void staysSlowWhileItLacksCpuUntilAProbeIsFast() {
+        probe.timeHeartbeat(() -> {});
+        nanosPerRead = PROBE_DURATION.toNanos();
+        probe.probeIfSlow(true);
+        nanosPerRead = 0;
+        responseDelayNanos = Duration.ofMillis(30).toNanos();
+        assertThat(probe.hasSlowProbe()).isTrue();
+
+        probe.probeIfSlow(false);
+        assertThat(probe.hasSlowProbe()).isFalse();
+    }
+
+    @Test
     void discountsASlowProbeOnlyWhileCommitThroughputIsHigh() {
         probe.timeHeartbeat(() -> {});
         nanosPerRead = PROBE_DURATION.toNanos();
