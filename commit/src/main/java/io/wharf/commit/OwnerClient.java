@@ -36,7 +36,7 @@ final class OwnerClient {
     /** While the owner does not answer, its writers share topology reads at this interval. */
     private static final Duration LEASE_CHECK_INTERVAL = Duration.ofMillis(100);
 
-    private static final OwnerResponse NO_RESPONSE = OwnerResponse.getDefaultInstance();
+    static final OwnerResponse NO_RESPONSE = OwnerResponse.getDefaultInstance();
     private static final OwnerResponse NOT_DELIVERED = OwnerResponse.newBuilder()
             .setStatus(Status.NOT_OWNER)
             .setMessage("its owner is unreachable")
@@ -50,6 +50,7 @@ final class OwnerClient {
 
     private final DatabaseRecord database;
     private final NodeServices node;
+    private final PendingCommits pendingCommits = new PendingCommits();
     private volatile Suspicion suspicion = new Suspicion(0, 0);
     private volatile long ownerMaxTailBytes;
     private volatile long undecidedUntilNanos = System.nanoTime();
@@ -101,10 +102,14 @@ final class OwnerClient {
      * The log decides a commit; one at a silent holder waits for {@code timeout}, after which it is refused instead of repeated.
      */
     private OwnerResponse awaitResponse(Lease lease, OwnerRequest request, Duration timeout) {
-        CompletableFuture<OwnerResponse> call = callOwner(lease, request, timeout);
         if (request.hasCommit()) {
-            return awaitOwner(lease, call, NO_RESPONSE, () -> respondsPromptly(lease));
+            return awaitOwner(
+                    lease,
+                    pendingCommits.sendCommit(timeout, callTimeout -> callOwner(lease, request, callTimeout)),
+                    NO_RESPONSE,
+                    () -> respondsPromptly(lease));
         }
+        CompletableFuture<OwnerResponse> call = callOwner(lease, request, timeout);
         return request.hasAnnounce() ? awaitOwner(lease, call, NOT_DELIVERED) : call.join();
     }
 
@@ -148,11 +153,13 @@ final class OwnerClient {
         OwnerRequest.Builder request = OwnerRequest.newBuilder()
                 .setAbort(OwnerRequest.Abort.newBuilder().setNonce(id.nonce()).setStartVersion(id.startVersion()));
         Duration timeout = node.getOptions().responseTimeout();
+        long startNanos = System.nanoTime();
         OwnerResponse response = awaitOwner(
                 lease.get(),
                 callOwner(lease.get(), addressRequest(request, id.epoch()), timeout.dividedBy(2)),
                 NO_RESPONSE);
-        boolean silent = response.getStatus() == Status.OUTCOME_UNKNOWN;
+        // An abort waits behind the node's commits, so an owner that decides those is not silent.
+        boolean silent = response.getStatus() == Status.OUTCOME_UNKNOWN && !pendingCommits.hasDecisionSince(startNanos);
         suspicion = new Suspicion(silent ? id.epoch() : 0, System.nanoTime() + timeout.toNanos());
         if (response.getStatus() == Status.OK) {
             return OptionalLong.of(response.getVersion());

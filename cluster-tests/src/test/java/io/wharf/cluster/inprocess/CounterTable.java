@@ -61,6 +61,11 @@ public final class CounterTable {
     public static Workspace stageRange(Workspace workspace, long firstId, int count, long value) {
         long[] values = new long[count];
         Arrays.fill(values, value);
+        return stageValues(workspace, firstId, values);
+    }
+
+    static Workspace stageValues(Workspace workspace, long firstId, long[] values) {
+        int count = values.length;
         LongVector ids = createVector(LongStream.range(firstId, firstId + count).toArray());
         long[] addresses = workspace.getSnapshot().getTable(TABLE_ID).findKeys(new RowBatch(List.of(ids), count));
         try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
@@ -174,6 +179,12 @@ public final class CounterTable {
                 .filter(segment -> (RowIdSpace.findSpace(segment) == RowIdSpace.BULK) == bulk
                         && !(segment.data() instanceof MemoryRows rows && !rows.isSealed()))
                 .toList();
+    }
+
+    long countRows() {
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            return snapshot.getState().getTable(TABLE_ID).getRowCount();
+        }
     }
 
     public boolean hasTable() {
