@@ -7,12 +7,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
-import io.wharf.common.Cancellation;
-import io.wharf.store.StoreUnavailableException;
 import io.wharf.commit.node.PeerMethod;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Generator;
+import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -111,9 +111,9 @@ public final class Generators {
                 return;
             } else if (stopwatch.elapsed().compareTo(RESET_TIMEOUT) > 0) {
                 throw new WharfException(
-                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                "node %s did not respond, and may still yield earlier values of %s"
-                                        .formatted(pendingNodes.getFirst().getNodeId(), generator.description()));
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "node %s did not respond, and may still yield earlier values of %s"
+                                .formatted(pendingNodes.getFirst().getNodeId(), generator.description()));
             }
             Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
         }

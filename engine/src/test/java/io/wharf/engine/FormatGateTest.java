@@ -1,7 +1,6 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.catalog.NodeRecord;

@@ -26,7 +26,8 @@ class UndecidedChangeTest extends InProcessCluster {
     @ParameterizedTest
     @ValueSource(strings = {"ingest-0", "etl-0"})
     void delayedCommitFailsOnceItsLockHasAnotherHolder(String nextHolderId) {
-        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(4), Duration.ofSeconds(4)));
+        setOptions(
+                createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofSeconds(4), Duration.ofSeconds(4)));
         InProcessNode owner = startNode("ingest-0");
         owner.createCounters(DATABASE);
         InProcessNode holder = startNode("etl-0");

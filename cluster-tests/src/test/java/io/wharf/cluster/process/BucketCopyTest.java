@@ -101,6 +101,31 @@ class BucketCopyTest {
         connection.close();
     }
 
+    @Test
+    void exportKeepsAFileThatWasCreatedAfterItsStart() throws Exception {
+        ByteString content = ByteString.copyFromUtf8("first");
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> export = threads.submit(() -> {
+                cluster.executeSql(
+                        COORDINATOR,
+                        "COPY (SELECT md5(n::text) FROM generate_series(1, 2000000) n) TO 's3://wharf/files/overlap.csv.gz'");
+                return null;
+            });
+            String progressQuery =
+                    "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'COPY%' AND changed_rows > 0";
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> export.isDone() || queryLong(connection, progressQuery) > 0);
+
+            if (files.putObjectIfAbsent("overlap.csv.gz", content).isPresent()) {
+                assertThatThrownBy(export::get).hasMessageContaining("already exists");
+                assertThat(files.getObject("overlap.csv.gz").orElseThrow().content())
+                        .isEqualTo(content);
+            } else {
+                export.get();
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

@@ -51,11 +51,10 @@ public final class SessionThread {
     public Thread createThread(Runnable task) {
         try {
             Executor executor = this::submitContinuation;
-            return ((Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor))
-                    .unstarted(() -> {
-                        ScopedValue.where(CURRENT, this).run(task);
-                        scheduler.recordSessionEnd();
-                    });
+            return ((Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor)).unstarted(() -> {
+                ScopedValue.where(CURRENT, this).run(task);
+                scheduler.recordSessionEnd();
+            });
         } catch (ReflectiveOperationException exception) {
             throw new IllegalStateException("cannot create a virtual thread", exception);
         }

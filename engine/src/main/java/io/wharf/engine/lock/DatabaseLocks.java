@@ -155,8 +155,7 @@ final class DatabaseLocks {
                         entries.addAll(ownEntries);
                         entries.addAll(abandonedEntries);
                         return new LockTable(
-                                Set.copyOf(
-                                        update.apply(new LockTable(entries, stored.repairId()))),
+                                Set.copyOf(update.apply(new LockTable(entries, stored.repairId()))),
                                 Objects.requireNonNullElse(repairId, stored.repairId()));
                     }));
             needsRepair = false;
@@ -179,7 +178,9 @@ final class DatabaseLocks {
         Set<Entry> evictedEntries = Sets.difference(entries, liveEntries);
         if (evictedEntries.stream().anyMatch(Entry::granted)) {
             if (!commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.LOCK_FENCE)
-                    && new LockTable(evictedEntries, table.repairId()).listBlockers(awaited).isEmpty()) {
+                    && new LockTable(evictedEntries, table.repairId())
+                            .listBlockers(awaited)
+                            .isEmpty()) {
                 return entries;
             }
             commits.requireFeature(FormatFeature.LOCK_FENCE);

@@ -159,10 +159,10 @@ public final class SessionLocks {
             return;
         }
         Set<LockTable.Entry> entries = requests.stream()
-                        .filter(request -> !holdsLock(request))
-                        .flatMap(request -> Stream.of(
-                                new LockTable.Entry(self, request, true), new LockTable.Entry(self, request, false)))
-                        .collect(Collectors.toSet());
+                .filter(request -> !holdsLock(request))
+                .flatMap(request ->
+                        Stream.of(new LockTable.Entry(self, request, true), new LockTable.Entry(self, request, false)))
+                .collect(Collectors.toSet());
         if (hasUndecidedCommit) {
             service.getDatabaseLocks(database).abandonEntries(entries);
         } else {

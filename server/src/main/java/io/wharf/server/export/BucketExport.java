@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +57,10 @@ public final class BucketExport {
     private final TransferResources resources;
     private final Cancellation cancellation;
     private final List<PendingFile> files = new ArrayList<>();
+
+    /** The keys that another writer has taken since {@link #claimTarget}. */
+    private final Set<String> foreignKeys = ConcurrentHashMap.newKeySet();
+
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean aborted;
 
@@ -117,11 +123,15 @@ public final class BucketExport {
             }
         }
         if (!isFree) {
-            throw new WharfException(
-                            SqlState.DUPLICATE_FILE,
-                            encoder.bucket().url() + (isPrefix ? " is not empty" : " already exists"))
-                    .withHint("Choose another URL, or delete its objects first.");
+            throw createDuplicateError();
         }
+    }
+
+    private WharfException createDuplicateError() {
+        return new WharfException(
+                        SqlState.DUPLICATE_FILE,
+                        encoder.bucket().url() + (isPrefix ? " is not empty" : " already exists"))
+                .withHint("Choose another URL, or delete its objects first.");
     }
 
     /** An object whose key is the prefix only stands for a directory. */
@@ -194,7 +204,11 @@ public final class BucketExport {
         try {
             Path directory = resources.createDirectory();
             try {
-                bucket.uploadFile(fileKey, encoder.writeFile(() -> takeBatch(batches, directory), directory));
+                Path file = encoder.writeFile(() -> takeBatch(batches, directory), directory);
+                if (!bucket.uploadFileIfAbsent(fileKey, file)) {
+                    foreignKeys.add(fileKey);
+                    throw createDuplicateError();
+                }
             } finally {
                 Directories.deleteDirectory(directory);
             }
@@ -225,7 +239,9 @@ public final class BucketExport {
         files.forEach(file -> file.upload().handle((_, _) -> true).join());
         resources.getAccount().addBytes(-queuedBytes.getAndSet(0));
         files.stream()
-                .filter(file -> isPrefix || !file.upload().isCompletedExceptionally())
+                .filter(file -> isPrefix
+                        ? !foreignKeys.contains(file.key())
+                        : !file.upload().isCompletedExceptionally())
                 .forEach(file -> bucket.deleteObject(file.key()));
         if (isPrefix) {
             bucket.deleteObject(key + INCOMPLETE_MARKER);

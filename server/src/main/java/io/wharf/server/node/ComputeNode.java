@@ -251,9 +251,10 @@ public record ComputeNode(
         engine.supplySystemTable("wharf_index_advice", localExecutor.getColumnCache()::listUnindexedScans);
         runtime.serveConsole(
                 new ConsoleHandler(engine, address.groupName(), sampler, subscriptions, new RestCatalog(commits)));
-        runtime.setCauseSupplier(() -> store.bucket().getRefusal().isEmpty()
-                ? describeOversizedDatabases(commits.countOversizedDatabases())
-                : "it may not use the data bucket, which is emptied, outdated or held by another copy of the cluster. Its log has the cause");
+        runtime.setCauseSupplier(
+                () -> store.bucket().getRefusal().isEmpty()
+                        ? describeOversizedDatabases(commits.countOversizedDatabases())
+                        : "it may not use the data bucket, which is emptied, outdated or held by another copy of the cluster. Its log has the cause");
         runtime.markStarted(() -> !logStore.isAvailable()
                 ? NodeState.UNAVAILABLE
                 : commits.getTopology().isReplaced(commits.getNode())
@@ -290,7 +291,8 @@ public record ComputeNode(
             }
             bucket.advanceGeneration();
         } catch (StoreUnavailableException e) {
-            if (e.getCause() instanceof WharfException refusal && !bucket.getRefusal().isEmpty()) {
+            if (e.getCause() instanceof WharfException refusal
+                    && !bucket.getRefusal().isEmpty()) {
                 throw refusal;
             }
             LOG.warn("cannot check the data bucket: {}", e.getMessage());

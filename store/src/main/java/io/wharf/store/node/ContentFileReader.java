@@ -199,7 +199,9 @@ final class ContentFileReader implements AutoCloseable {
         for (Path parent : PreservedFiles.listDirectories(recordsPath)) {
             for (Path file : listFiles(parent, extension)) {
                 filesByKey.putIfAbsent(
-                        Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).fileKey(), file);
+                        Files.readAttributes(file, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+                                .fileKey(),
+                        file);
             }
         }
         return List.copyOf(filesByKey.values());

@@ -71,8 +71,9 @@ public final class ExternalBucket implements AutoCloseable {
         return new RangeStream(object, startOffset, endOffset);
     }
 
-    public void uploadFile(String key, Path sourceFile) {
-        sendRequest(key, () -> FileUploader.uploadFile(client, bucket, key, sourceFile));
+    /** Returns false if {@code key} exists, and is another writer's. */
+    public boolean uploadFileIfAbsent(String key, Path sourceFile) {
+        return sendRequest(key, () -> FileUploader.uploadFileIfAbsent(client, bucket, key, sourceFile));
     }
 
     /** Returns false if {@code key} exists with another content. */

@@ -5,11 +5,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Uploads a file in one request, or a large one in concurrent parts. */
 final class FileUploader {
@@ -22,26 +27,63 @@ final class FileUploader {
 
     /** Uploads in one request, and returns the object's ETag. */
     static String uploadPayload(S3Client client, String bucket, String key, Payload payload) {
-        return UploadWatchdog.runUpload(
-                        payload,
-                        body -> client.putObject(
-                                request -> request.bucket(bucket).key(key).contentMD5(payload.computeMd5()), body))
+        return uploadPayload(client, PutObjectRequest.builder().bucket(bucket).key(key), payload);
+    }
+
+    private static String uploadPayload(S3Client client, PutObjectRequest.Builder builder, Payload payload) {
+        PutObjectRequest request = builder.contentMD5(payload.computeMd5()).build();
+        return UploadWatchdog.runUpload(payload, body -> client.putObject(request, body))
                 .eTag();
+    }
+
+    /** After a lost response, a repeated request finds its own object, or that its upload no longer exists. Returns the ETag. */
+    private static Optional<String> findOwnObject(S3Client client, String bucket, String key, WriteId writeId) {
+        return ConditionalWriter.fetchMetadata(client, bucket, key)
+                .filter(writeId::matchesObject)
+                .map(HeadObjectResponse::eTag);
     }
 
     /** Returns the object's ETag. */
     static String uploadFile(S3Client client, String bucket, String key, Path sourceFile) {
+        return uploadFile(client, bucket, key, sourceFile, null);
+    }
+
+    /** Returns false if {@code key} exists, and is another writer's. */
+    static boolean uploadFileIfAbsent(S3Client client, String bucket, String key, Path sourceFile) {
+        try {
+            var _ = uploadFile(client, bucket, key, sourceFile, "*");
+            return true;
+        } catch (S3Exception e) {
+            if (e.statusCode() != ConditionalWriter.PRECONDITION_FAILED) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static String uploadFile(
+            S3Client client, String bucket, String key, Path sourceFile, @Nullable String ifNoneMatch) {
         long sizeBytes;
         try {
             sizeBytes = Files.size(sourceFile);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        WriteId writeId = WriteId.generateId();
         if (sizeBytes <= MIN_PART_BYTES) {
-            return uploadPayload(client, bucket, key, Payload.fromFile(sourceFile, 0, sizeBytes));
+            Payload payload = Payload.fromFile(sourceFile, 0, sizeBytes);
+            PutObjectRequest.Builder request =
+                    PutObjectRequest.builder().ifNoneMatch(ifNoneMatch).metadata(writeId.toMetadata());
+            try {
+                return uploadPayload(client, request.bucket(bucket).key(key), payload);
+            } catch (S3Exception e) {
+                if (e.statusCode() != ConditionalWriter.PRECONDITION_FAILED) {
+                    throw e;
+                }
+                return findOwnObject(client, bucket, key, writeId).orElseThrow(() -> e);
+            }
         }
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
-        WriteId writeId = WriteId.generateId();
         String uploadId = client.createMultipartUpload(
                         request -> request.bucket(bucket).key(key).metadata(writeId.toMetadata()))
                 .uploadId();
@@ -71,14 +113,11 @@ final class FileUploader {
                 return client.completeMultipartUpload(request -> request.bucket(bucket)
                                 .key(key)
                                 .uploadId(uploadId)
+                                .ifNoneMatch(ifNoneMatch)
                                 .multipartUpload(upload -> upload.parts(parts)))
                         .eTag();
             } catch (SdkException e) {
-                // After a lost response, the SDK's retry may find that the upload no longer exists.
-                return ConditionalWriter.fetchMetadata(client, bucket, key)
-                        .filter(writeId::matchesObject)
-                        .orElseThrow(() -> e)
-                        .eTag();
+                return findOwnObject(client, bucket, key, writeId).orElseThrow(() -> e);
             }
         } catch (RuntimeException e) {
             try {

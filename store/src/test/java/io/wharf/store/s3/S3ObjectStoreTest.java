@@ -224,6 +224,30 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 .contains(content);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1000, FileUploader.MIN_PART_BYTES + 1000})
+    void uploadsAUsersFileOnlyIfItIsAbsentOrItsOwn(long sizeBytes, @TempDir Path directory) throws IOException {
+        ByteString content = createRandomContent((int) sizeBytes);
+        Path sourceFile = Files.write(directory.resolve("source"), content.toByteArray());
+        String lastRequestPattern = sizeBytes > FileUploader.MIN_PART_BYTES ? "POST \\S*uploadId=" : "PUT ";
+        try (FaultyProxy proxy =
+                        new FaultyProxy(config.endpoint(), new Fault(lastRequestPattern, 1, 0, Action.DISCONNECT));
+                ExternalBucket bucket = new ExternalBucket(new S3Config(
+                        config.bucket(),
+                        "",
+                        config.region(),
+                        proxy.getEndpoint(),
+                        config.accessKeyId(),
+                        config.secretAccessKey()))) {
+            assertThat(bucket.uploadFileIfAbsent("export-" + sizeBytes, sourceFile))
+                    .isTrue();
+            assertThat(proxy.getMatchCount()).isGreaterThan(1);
+
+            assertThat(bucket.uploadFileIfAbsent("export-" + sizeBytes, sourceFile))
+                    .isFalse();
+        }
+    }
+
     @Test
     void probesAgainAfterARacingWriteWithUnknownOutcome() {
         AtomicBoolean hasFailed = new AtomicBoolean();
