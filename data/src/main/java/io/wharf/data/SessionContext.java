@@ -1,6 +1,5 @@
 package io.wharf.data;
 
-import io.wharf.common.WharfException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -31,71 +30,43 @@ public interface SessionContext {
     void changeSetting(String name, @Nullable String value, boolean transactionLocal);
 
     /** Cancels the statement of a session on any node, or ends the session. Returns false if there is no such session. */
-    default boolean cancelBackend(int processId, boolean disconnect) {
-        throw WharfException.createUnsupported("pg_cancel_backend outside a session");
-    }
+    boolean cancelBackend(int processId, boolean disconnect);
 
     /** Returns the stored size of all tables of a database. */
-    default long computeDatabaseSizeBytes(String databaseName) {
-        throw WharfException.createUnsupported("pg_database_size outside a session");
-    }
+    long computeDatabaseSizeBytes(String databaseName);
 
     /** Returns {@code committed}, {@code not committed} or {@code unknown} for the transaction id of error 40003. */
-    default String findTransactionStatus(String transactionId) {
-        throw WharfException.createUnsupported("wharf_transaction_status outside a session");
-    }
+    String findTransactionStatus(String transactionId);
 
     /** Returns a value that {@code generator} yields to no other call. */
-    default long takeNextValue(Generator generator) {
-        throw WharfException.createUnsupported("generating a value of a sequence outside a session");
-    }
+    long takeNextValue(Generator generator);
 
     /** Returns the generator of the sequence with the name, OID or stored reference {@code reference}, if the user may use it. */
-    default Generator resolveSequence(String reference, SequenceUse use) {
-        throw WharfException.createUnsupported("a sequence outside a session");
-    }
+    Generator resolveSequence(String reference, SequenceUse use);
 
     /** Returns the state after all values that any node has reserved. */
-    default Generator.State readGeneratorState(Generator generator) {
-        throw WharfException.createUnsupported("a sequence outside a session");
-    }
+    Generator.State readGeneratorState(Generator generator);
 
-    default void setGeneratorState(Generator generator, Generator.State state) {
-        throw WharfException.createUnsupported("setval outside a session");
-    }
+    void setGeneratorState(Generator generator, Generator.State state);
 
     /** Returns the session's last value of {@code generator}, or of any generator if it is null. Throws 55000 if there is none. */
-    default long getCurrentValue(@Nullable Generator generator) {
-        throw WharfException.createUnsupported("currval outside a session");
-    }
+    long getCurrentValue(@Nullable Generator generator);
 
     /** Returns the query of a view, as it must be written under the session's search path, or null if no view has {@code oid}. */
-    default @Nullable String findViewText(long oid) {
-        throw WharfException.createUnsupported("pg_get_viewdef outside a session");
-    }
+    @Nullable String findViewText(long oid);
 
     /** Takes an advisory lock for the session or for its transaction. Returns false if that needs a wait and {@code waits} is false. */
-    default boolean acquireLock(LockRequest request, boolean untilTransactionEnd, boolean waits) {
-        throw WharfException.createUnsupported("an advisory lock outside a session");
-    }
+    boolean acquireLock(LockRequest request, boolean untilTransactionEnd, boolean waits);
 
     /** Releases a session-level advisory lock once, or all of them if {@code request} is null. Returns false if it was not held. */
-    default boolean releaseLock(@Nullable LockRequest request) {
-        throw WharfException.createUnsupported("an advisory lock outside a session");
-    }
+    boolean releaseLock(@Nullable LockRequest request);
 
     /** Returns the id under which other sessions can import the transaction's snapshot until it ends. */
-    default String exportSnapshot() {
-        throw WharfException.createUnsupported("pg_export_snapshot outside a session");
-    }
+    String exportSnapshot();
 
     /** Returns the name of the enum or domain, or of its array type, that has {@code oid}. */
-    default Optional<String> findTypeName(long oid) {
-        return Optional.empty();
-    }
+    Optional<String> findTypeName(long oid);
 
     /** The inverse of {@link #findTypeName}. */
-    default Optional<Long> findTypeOid(String typeName) {
-        return Optional.empty();
-    }
+    Optional<Long> findTypeOid(String typeName);
 }

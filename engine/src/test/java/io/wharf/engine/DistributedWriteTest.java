@@ -288,6 +288,16 @@ class DistributedWriteTest extends EngineTestBase {
                 .containsExactly("30000|30000");
     }
 
+    @Test
+    void userDefinedTypesHaveNamesInEveryTask() {
+        local.execute("CREATE TYPE status AS ENUM ('open')");
+        String typeOid = local.queryValue("SELECT to_regtype('status')::oid");
+        remote.execute("UPDATE target SET code = format_type((%s + 0 * v)::oid, NULL)".formatted(typeOid));
+        assertThat(local.query("SELECT DISTINCT code FROM target")).containsExactly("status");
+        assertThat(remote.execute("DELETE FROM target WHERE to_regtype(code) IS NULL").tag()).isEqualTo("DELETE 0");
+        assertThat(group.remoteQueryCount).hasPositiveValue();
+    }
+
     private void compareWithOneNode(String description, String sql) {
         assertThat(remote.query("EXPLAIN " + sql).get(1)).contains("Distributed on 4 nodes", description);
         compareTransactions(List.of(sql));

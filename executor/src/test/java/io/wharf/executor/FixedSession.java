@@ -1,12 +1,15 @@
 package io.wharf.executor;
 
+import java.util.Optional;
+import io.wharf.common.WharfException;
+import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
 import java.time.ZoneId;
 import java.util.List;
 
 /** A session with a chosen time zone, whose clock stands at 1970. */
-public record FixedSession(ZoneId getTimeZone) implements SessionContext {
+public record FixedSession(ZoneId getTimeZone) implements PartialSession {
     /** A session in a time zone that changes to daylight saving time during the generated data. */
     public static final FixedSession NEW_YORK = new FixedSession(TimeZones.parseZone("America/New_York"));
 
@@ -46,7 +49,12 @@ public record FixedSession(ZoneId getTimeZone) implements SessionContext {
     }
 
     @Override
-    public void changeSetting(String name, String value, boolean transactionLocal) {
-        throw new UnsupportedOperationException(name);
+    public Optional<String> findTypeName(long oid) {
+        return Optional.of("status");
+    }
+
+    @Override
+    public RuntimeException createUnavailableError(String stateName) {
+        return WharfException.createUnsupported(stateName + " outside a session");
     }
 }

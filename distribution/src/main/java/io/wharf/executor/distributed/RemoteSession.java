@@ -1,5 +1,6 @@
 package io.wharf.executor.distributed;
 
+import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
 import io.wharf.executor.planner.PhysicalPlanner;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's view of the coordinator's session. A part that needs more fails, and so runs on the coordinator. */
-final class RemoteSession implements SessionContext {
+final class RemoteSession implements PartialSession {
     private final SessionRecord record;
     private final ZoneId timeZone;
 
@@ -71,24 +72,15 @@ final class RemoteSession implements SessionContext {
     }
 
     @Override
-    public List<String> getSearchPath() {
-        throw createUnavailable("search_path");
-    }
-
-    @Override
     public @Nullable String findSetting(String name) {
         if (name.equals(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR)) {
             return record.getRequiresGeneralExecutor() ? "off" : "on";
         }
-        throw createUnavailable(name);
+        return PartialSession.super.findSetting(name);
     }
 
     @Override
-    public void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
-        throw createUnavailable(name);
-    }
-
-    private static IllegalStateException createUnavailable(String settingName) {
-        return new IllegalStateException("the setting " + settingName + " exists only on the coordinator");
+    public RuntimeException createUnavailableError(String stateName) {
+        return new IllegalStateException(stateName + " exists only on the coordinator");
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.plan;
 
+import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -7,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The session for calls of immutable functions, whose results depend on no session state. */
-enum ImmutableCallSession implements SessionContext {
+enum ImmutableCallSession implements PartialSession {
     INSTANCE;
 
     @Override
@@ -41,18 +42,8 @@ enum ImmutableCallSession implements SessionContext {
     }
 
     @Override
-    public List<String> getSearchPath() {
-        throw createError();
-    }
-
-    @Override
-    public String findSetting(String name) {
-        throw createError();
-    }
-
-    @Override
-    public void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
-        throw createError();
+    public RuntimeException createUnavailableError(String stateName) {
+        return createError();
     }
 
     private static IllegalStateException createError() {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.runtime;
 
+import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
 import java.time.ZoneId;
 import java.util.List;
@@ -13,7 +14,7 @@ public record DetachedSession(
         String getUserName,
         String getDatabaseName,
         int getProcessId)
-        implements SessionContext {
+        implements PartialSession {
 
     public static DetachedSession copySession(SessionContext session) {
         return new DetachedSession(
@@ -26,17 +27,7 @@ public record DetachedSession(
     }
 
     @Override
-    public List<String> getSearchPath() {
-        throw new FallbackException("a detached session has no search path");
-    }
-
-    @Override
-    public String findSetting(String name) {
-        throw new FallbackException("a detached session has no setting " + name);
-    }
-
-    @Override
-    public void changeSetting(String name, @Nullable String value, boolean transactionLocal) {
-        throw new FallbackException("a detached session has no setting " + name);
+    public RuntimeException createUnavailableError(String stateName) {
+        return new FallbackException(stateName + " is unavailable in a detached session");
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.data.UserObject;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -158,6 +159,16 @@ class SummaryCacheTest {
         database.insertFacts(2000);
         fixture.sweepSummaries();
         assertThat(fixture.checkQuery(formatQuery(template, 1130))).isBetween(1L, 30L);
+    }
+
+    @Test
+    void sweepKeepsRowsWhoseFilterNamesAUserDefinedType() {
+        String query = "SELECT count(*) FROM facts WHERE id %% 10 < length(format_type(%d, NULL))".formatted(UserObject.FIRST_OID);
+        fixture.repeatQuery(query);
+        assertThat(fixture.getStatistics().answerCount()).isPositive();
+        database.insertFacts(2000);
+        fixture.sweepSummaries();
+        fixture.checkQuery(query);
     }
 
     @Test
