@@ -100,6 +100,22 @@ final class TestSession implements SessionClient, AutoCloseable {
         });
     }
 
+    /** Runs {@code statements} as one batch, and returns no result if the session declines that. */
+    List<Result> executeBatch(List<String> statements) {
+        return abortOnError(() -> {
+            List<SqlSession.Execution> executions = statements.stream()
+                    .map(sql -> new SqlSession.Execution(prepare(sql), List.of()))
+                    .toList();
+            PreparedStatement first = executions.getFirst().statement();
+            assertThat(executions).allMatch(execution -> session.canBatch(first, execution.statement()));
+            List<Result> results = session.tryExecuteBatch(executions, true).stream()
+                    .map(TestSession::readResult)
+                    .toList();
+            session.finishImplicitTransaction();
+            return results;
+        });
+    }
+
     boolean canBatch(String sql) {
         PreparedStatement statement = prepare(sql);
         return session.canBatch(statement, statement);

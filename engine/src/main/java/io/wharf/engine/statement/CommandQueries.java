@@ -40,6 +40,7 @@ public final class CommandQueries {
     private final Supplier<Boolean> changesSettings;
     private final Supplier<Boolean> readsStatementTime;
     private final Supplier<List<Expression.Cast>> parameterCasts = Suppliers.memoize(this::listParameterCasts);
+    private final Supplier<List<Expression>> parameterCalls = Suppliers.memoize(this::listParameterCalls);
     private volatile boolean constantsAreChecked;
 
     CommandQueries(Command command, List<SqlType> parameterTypes, List<Plan> definitionPlans, QueryExecutor executor) {
@@ -179,6 +180,34 @@ public final class CommandQueries {
             Object value = parameters.get(((Expression.Parameter) cast.operand()).index());
             var _ = Casts.castValue(value, cast.operand().type(), cast.type(), cast.context(), timeZone);
         }
+    }
+
+    /** Returns whether no call on only {@code parameters} and constants fails, such as the check of an enum's label. */
+    boolean acceptsParameterCalls(List<@Nullable Object> parameters) {
+        return parameterCalls.get().stream()
+                .map(call -> Expressions.rewrite(
+                        call,
+                        node -> node instanceof Expression.Parameter parameter
+                                ? new Expression.Constant(parameter.type(), parameters.get(parameter.index()))
+                                : node))
+                .noneMatch(ConstantChecker::raisesError);
+    }
+
+    private List<Expression> listParameterCalls() {
+        List<Expression> calls = new ArrayList<>();
+        for (Plan plan : listPlans(command)) {
+            var _ = Plans.rewriteExpressions(plan, expression -> {
+                if (expression instanceof Expression.Call
+                        && Expressions.anyMatch(expression, Expression.Parameter.class::isInstance)
+                        && !Expressions.anyMatch(
+                                expression,
+                                node -> node instanceof Expression.Column || Expressions.getSubquery(node) != null)) {
+                    calls.add(expression);
+                }
+                return expression;
+            });
+        }
+        return calls;
     }
 
     private List<Expression.Cast> listParameterCasts() {

@@ -158,6 +158,9 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
                     text, bound.parameterTypes().get(values.size()), environment.literalTimeZone()));
         }
         plan.getQueries().checkParameterCasts(values, environment.timeZone());
+        if (!plan.getQueries().acceptsParameterCalls(values)) {
+            return null;
+        }
         StatementHandle handle = new StatementHandle(statement, environment, plan, values);
         handle.literalForm = form;
         return handle;

@@ -138,7 +138,7 @@ public final class ListedRows extends ForwardingList<List<ExpressionSyntax>> {
         return castNumber == 0 ? null : castTypes.get(castNumber - 1);
     }
 
-    /** Returns a number that is equal for two values if their kinds and their casts are. */
+    /** Returns a number that is equal for two values of these rows if their kinds and their casts are. */
     public int getForm(int valueIndex) {
         return (int) (spans.getLong(valueIndex) >>> (2 * OFFSET_BITS));
     }

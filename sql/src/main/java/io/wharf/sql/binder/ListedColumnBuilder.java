@@ -29,6 +29,9 @@ final class ListedColumnBuilder {
     private final @Nullable BitSet defaultRows;
 
     private @Nullable ValueConverter literalConverter;
+    /** The statement of {@link #literalForm}, whose number for a cast means nothing in another. */
+    private @Nullable ListedRows literalRows;
+
     private int literalForm;
 
     ListedColumnBuilder(ColumnDefinition column, boolean mixesDefaults, int rowCount, ZoneId castTimeZone) {
@@ -44,10 +47,12 @@ final class ListedColumnBuilder {
         return castType == null ? baseType : castType.removeModifiers();
     }
 
+    @SuppressWarnings("ReferenceEquality") // The method equals of a list would parse all rows.
     ValueConverter getLiteralConverter(ListedRows rows, int valueIndex) {
-        if (literalConverter == null || literalForm != rows.getForm(valueIndex)) {
+        if (literalConverter == null || literalRows != rows || literalForm != rows.getForm(valueIndex)) {
             SqlType castType = rows.findCastType(valueIndex);
             literalConverter = getConverter(chooseLiteralType(rows.getKind(valueIndex), castType), castType);
+            literalRows = rows;
             literalForm = rows.getForm(valueIndex);
         }
         return literalConverter;

@@ -23,6 +23,9 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
     private static final Set<String> STARTING_WORDS = Set.of("where", "on", "set");
     private static final Set<String> ENDING_WORDS =
             Keywords.splitWords("select from join group having window order limit offset fetch for returning values");
+    /** In a grouping set, an expression is NULL only if it equals a key, and two copies of a literal would become different parameters. */
+    private static final Set<String> GROUPING_WORDS = Set.of("rollup", "cube", "grouping");
+
     private static final Set<String> OPERATORS = Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "between");
     private static final Pattern LARGE_NUMBER = Pattern.compile("\\s*[-+]?([\\d_]{19}.*|[\\d_.]+[eE]\\+?\\d+)\\s*");
 
@@ -79,7 +82,7 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
         int depth = 0;
         for (int index = 0; index < tokens.size(); index++) {
             Token token = tokens.get(index);
-            if (token.kind() == TokenKind.PARAMETER || token.kind() == TokenKind.LISTED_ROWS) {
+            if (token.kind() == TokenKind.PARAMETER || token.kind() == TokenKind.LISTED_ROWS || token.matchesAny(GROUPING_WORDS)) {
                 return List.of();
             } else if (token.matches("(")) {
                 activeDepths.set(depth + 1, activeDepths.get(depth));

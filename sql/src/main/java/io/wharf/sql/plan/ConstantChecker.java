@@ -83,6 +83,20 @@ public final class ConstantChecker {
         }
     }
 
+    /** Returns whether a constant part of {@code expression} raises a data error. */
+    public static boolean raisesError(Expression expression) {
+        ConstantChecker checker = new ConstantChecker(List.of(), ImmutableCallSession.INSTANCE);
+        try {
+            var _ = AllocationBudget.NODE.runWithinBudget(() -> checker.evaluateExpression(expression));
+            return false;
+        } catch (WharfException failure) {
+            if (!failure.getSqlState().isDataException()) {
+                throw failure;
+            }
+            return true;
+        }
+    }
+
     private static void checkUsedExpressions(Plan plan, List<Plan> definitionPlans, SessionContext session) {
         ConstantChecker checker = new ConstantChecker(definitionPlans, session);
         checker.visitPlan(plan);
