@@ -53,7 +53,8 @@ public interface SessionContext {
     long getCurrentValue(@Nullable Generator generator);
 
     /** Returns the query of a view, as it must be written under the session's search path, or null if no view has {@code oid}. */
-    @Nullable String findViewText(long oid);
+    @Nullable
+    String findViewText(long oid);
 
     /** Takes an advisory lock for the session or for its transaction. Returns false if that needs a wait and {@code waits} is false. */
     boolean acquireLock(LockRequest request, boolean untilTransactionEnd, boolean waits);

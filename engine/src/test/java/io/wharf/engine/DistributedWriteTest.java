@@ -294,7 +294,9 @@ class DistributedWriteTest extends EngineTestBase {
         String typeOid = local.queryValue("SELECT to_regtype('status')::oid");
         remote.execute("UPDATE target SET code = format_type((%s + 0 * v)::oid, NULL)".formatted(typeOid));
         assertThat(local.query("SELECT DISTINCT code FROM target")).containsExactly("status");
-        assertThat(remote.execute("DELETE FROM target WHERE to_regtype(code) IS NULL").tag()).isEqualTo("DELETE 0");
+        assertThat(remote.execute("DELETE FROM target WHERE to_regtype(code) IS NULL")
+                        .tag())
+                .isEqualTo("DELETE 0");
         assertThat(group.remoteQueryCount).hasPositiveValue();
     }
 

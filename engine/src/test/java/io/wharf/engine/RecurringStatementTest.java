@@ -43,8 +43,9 @@ class RecurringStatementTest extends EngineTestBase {
         for (String grouping : List.of("ROLLUP (id, %s)", "id, CUBE (%s)", "GROUPING SETS ((id, %s), id)")) {
             for (int language = 0; language < 4; language++) {
                 String label = "(SELECT label FROM labels l WHERE l.id = a.id AND language = %d)".formatted(language);
-                assertThat(local.queryValue("SELECT count(label) FROM (SELECT id, %s AS label FROM accounts a GROUP BY %s) s"
-                                .formatted(label, grouping.formatted(label))))
+                assertThat(local.queryValue(
+                                "SELECT count(label) FROM (SELECT id, %s AS label FROM accounts a GROUP BY %s) s"
+                                        .formatted(label, grouping.formatted(label))))
                         .as(grouping)
                         .isEqualTo("1");
             }

@@ -1,12 +1,11 @@
 package io.wharf.executor;
 
-import java.util.Optional;
 import io.wharf.common.WharfException;
 import io.wharf.data.PartialSession;
-import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 
 /** A session with a chosen time zone, whose clock stands at 1970. */
 public record FixedSession(ZoneId getTimeZone) implements PartialSession {

@@ -72,8 +72,8 @@ class BucketCopyTest {
                 .formatted(config.region(), config.endpoint(), config.accessKeyId(), secretFile);
         cluster = TestCluster.startConfigured(
                 Files.createDirectory(directory.resolve("warehouse")),
-                "[locations.files]\nurl = 's3://wharf/files'\nread_roles = ['loaders']\nwrite_roles = []\n" + server
-                        + "[locations.archive]\nurl = 's3://wharf/archive/'\n" + server,
+                "[locations.files]\nurl = 's3://wharf/files'\nread_roles = ['loaders', 'trusted_loaders']\nwrite_roles = []\n"
+                        + server + "[locations.archive]\nurl = 's3://wharf/archive/'\n" + server,
                 "ingest",
                 "etl",
                 "etl");
@@ -366,6 +366,31 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
         executeSql(connection, "RESET ROLE; SET default_transaction_read_only = on");
         assertError(copy, "25006", "read-only");
         assertThat(queryLong(connection, "SELECT count(*) FROM guarded")).isEqualTo(2);
+    }
+
+    @Test
+    void loadUsesDefaultTablesOnlyOfRolesThatMayLoad() throws SQLException {
+        putFile("trust/a.csv", "1\nx\n");
+        String copy = "COPY trust.target FROM 's3://wharf/files/trust/' (FORMAT csv, %s)";
+        executeSql(connection, """
+                CREATE ROLE trusted_loaders; CREATE ROLE squatter; CREATE SCHEMA trust; GRANT ALL ON SCHEMA trust TO squatter; CREATE SEQUENCE trust.numbers START 5000;
+                CREATE TABLE trust.target (id int); GRANT INSERT ON trust.target TO squatter; SET ROLE squatter;
+                CREATE TABLE trust.target_rejected_rows (url text, line_number bigint, column_name text, sqlstate text, message text,
+                    row_text text, loaded_at timestamptz, extra bigint DEFAULT setval('trust.numbers', 1));
+                CREATE TABLE trust.target_loaded_files (url text PRIMARY KEY, etag text, size_bytes bigint, table_name text,
+                    row_count bigint, loaded_at timestamptz);
+                RESET ROLE""");
+        assertError(copy.formatted("ON_ERROR ignore"), "42501", "belongs to role \"squatter\"");
+        assertError(copy.formatted("LOADED_FILES"), "42501", "belongs to role \"squatter\"");
+
+        // The tables of another loader are accepted, but its expressions keep its own rights.
+        executeSql(connection, "GRANT trusted_loaders TO squatter");
+        assertError(copy.formatted("ON_ERROR ignore"), "42501", "sequence numbers");
+        executeSql(connection, "ALTER TABLE trust.target_rejected_rows DROP extra");
+        executeSql(connection, copy.formatted("ON_ERROR ignore, LOADED_FILES"));
+        assertThat(queryLong(connection, "SELECT count(*) FROM trust.target_rejected_rows"))
+                .isEqualTo(1);
+        assertThat(queryLong(connection, "SELECT nextval('trust.numbers')")).isEqualTo(5000);
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.executor.proto.PartRequest;
 import io.wharf.executor.proto.SessionRecord;
 import java.time.ZoneId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's view of the coordinator's session. A part that needs more fails, and so runs on the coordinator. */

@@ -20,11 +20,13 @@ import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.RelationUses;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
+import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
@@ -50,6 +52,8 @@ public final class SessionAccess {
     private Principal principal;
     /** The user's rights when the current snapshot was taken. */
     private Principal snapshotPrincipal;
+    /** A catalog that was committed before {@link #confirmPolicyRoles} last read the roles. */
+    private WeakReference<@Nullable SchemaCatalog> catalogBeforeRoles = new WeakReference<>(null);
     /** Whether a snapshot of this session may lack lists that {@link AccessMigration} has removed from the policy. */
     private final boolean predatesMigration;
 
@@ -179,8 +183,9 @@ public final class SessionAccess {
     /**
      * Throws 42501 unless the user may execute {@code statement}, which is bound to {@code catalog}. The privileges are at most
      * 4 s old, whatever the age of the snapshot. A denial is confirmed on the current policy and the head of the log.
+     * Returns the rights with which the check has passed, for which the caller must have selected the statement's policies.
      */
-    public void checkStatement(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
+    public Principal checkStatement(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
 
         Principal user = getPrincipal();
         if (!transaction.reusesSnapshot()) {
@@ -198,7 +203,7 @@ public final class SessionAccess {
                 && CommandQueries.findRefreshedView(statement.command()) == null
                 && (statement.viewSourceIds().isEmpty()
                         || CommandQueries.listPlans(statement.command()).isEmpty())) {
-            return;
+            return user;
         }
         boolean hasNewRoles = !user.hasOnlyRolesOf(snapshotPrincipal);
         CurrentObjects objects = !transaction.reusesSnapshot() && !predatesMigration && !hasNewRoles
@@ -207,9 +212,35 @@ public final class SessionAccess {
         try {
             new StatementChecker(user, this, objects).checkStatement(statement);
         } catch (WharfException _) {
-            new StatementChecker(getCurrentPrincipal(), this, readCurrentObjects(catalog, transaction, true))
-                    .checkStatement(statement);
+            user = getCurrentPrincipal();
+            new StatementChecker(user, this, readCurrentObjects(catalog, transaction, true)).checkStatement(statement);
         }
+        return user;
+    }
+
+    /**
+     * Returns rights that are recent enough to select the policies of {@code uses}, for which {@code user} has passed
+     * {@link #checkStatement}. They include every change of roles that preceded a grant which that check could see. With
+     * {@code confirmsMemberships}, they also include every earlier membership that would add a policy.
+     */
+    public Principal confirmPolicyRoles(Principal user, RelationUses uses, boolean confirmsMemberships) {
+        StatementRoles roles = new StatementRoles(user, true);
+        boolean dependsOnRoles = false;
+        boolean mayLackPolicy = false;
+        for (RelationUses.PolicySelection selection : uses.policySelections()) {
+            dependsOnRoles |= !roles.getReader(selection.viewOwnerId()).isSuperuser();
+            mayLackPolicy |= selection.omitsPolicy();
+        }
+        if (!dependsOnRoles) {
+            return user;
+        }
+        SchemaCatalog latest = snapshots.getCatalog(false);
+        if (latest.equals(catalogBeforeRoles.get()) && !(confirmsMemberships && mayLackPolicy)) {
+            return user;
+        }
+        Principal current = getCurrentPrincipal();
+        catalogBeforeRoles = new WeakReference<>(latest);
+        return current;
     }
 
     /** Throws 42501 unless the user has a privilege for {@code use}. {@code isNamed} tells that the statement gave the sequence's name. */

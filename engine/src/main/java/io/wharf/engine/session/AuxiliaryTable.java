@@ -41,9 +41,16 @@ final class AuxiliaryTable {
     private final String name;
     private final String unqualifiedName;
     private final List<String> columnDefinitions;
+    private final StatementRun.@Nullable OwnerSelector ownerSelector;
 
-    /** Creates the table unless it exists. Throws unless it has the columns and the primary key of {@code columnsSql}, and the user may insert. */
-    AuxiliaryTable(SessionState session, StatementRun parentRun, List<String> nameParts, String columnsSql) {
+    /** Creates the table unless it exists. Throws unless it has the columns and the primary key of {@code columnsSql}, and the user may insert. {@code ownerSelector} gets every plan on the table. */
+    AuxiliaryTable(
+            SessionState session,
+            StatementRun parentRun,
+            List<String> nameParts,
+            String columnsSql,
+            StatementRun.@Nullable OwnerSelector ownerSelector) {
+        this.ownerSelector = ownerSelector;
         this.session = session;
         this.parentRun = parentRun;
         transaction = session.transactions.getTransaction();
@@ -147,12 +154,16 @@ final class AuxiliaryTable {
     }
 
     private StatementRun prepareRun(String sql, List<String> parameters) {
-        return parentRun.createBatchRun(
+        StatementRun run = parentRun.createBatchRun(
                 new CommandExecutor(session)
                         .prepareStatement(
                                 session.parseStatements(sql).getFirst(),
                                 Collections.nCopies(parameters.size(), SqlType.TEXT)),
                 new ArrayList<@Nullable Object>(parameters));
+        if (ownerSelector != null) {
+            run.setOwnerSelector(ownerSelector);
+        }
+        return run;
     }
 
     private void stageWrite(StatementRun run, @Nullable CopyInput input, WriteReservation reservation) {

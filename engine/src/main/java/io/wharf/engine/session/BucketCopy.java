@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.admission.WriteReservation;
@@ -71,8 +72,8 @@ final class BucketCopy {
         String tableName =
                 copy.insert().table().schemaName() + "." + copy.insert().table().name();
         List<BucketFile> files = new ArrayList<>(loader.getStore().listFiles(bucket.url()));
-        AuxiliaryTable fileTable = openTable(bucket.loadedFileTable(), LOADED_FILE_COLUMNS);
-        AuxiliaryTable rejectTable = openTable(bucket.rejectedRowTable(), REJECTED_ROW_COLUMNS);
+        AuxiliaryTable fileTable = openTable(copy, bucket.loadedFileTable(), "loaded_files", LOADED_FILE_COLUMNS);
+        AuxiliaryTable rejectTable = openTable(copy, bucket.rejectedRowTable(), "rejected_rows", REJECTED_ROW_COLUMNS);
         int listedFileCount = files.size();
         if (fileTable != null) {
             removeLoadedFiles(files, fileTable, bucket.url(), tableName);
@@ -140,12 +141,30 @@ final class BucketCopy {
     }
 
     private void checkAccess(String url, boolean writes) {
-        Principal user = session.getAccess().getCurrentPrincipal();
+        checkAccess(session.getAccess().getCurrentPrincipal(), url, writes);
+    }
+
+    private void checkAccess(Principal user, String url, boolean writes) {
         loader.getStore().checkAccess(url, writes, user.isSuperuser(), user::actsAs);
     }
 
-    private @Nullable AuxiliaryTable openTable(List<String> nameParts, String columnsSql) {
-        return nameParts.isEmpty() ? null : new AuxiliaryTable(session, run, nameParts, columnsSql);
+    private @Nullable AuxiliaryTable openTable(
+            Command.CopyFrom copy, List<String> nameParts, String optionName, String columnsSql) {
+        if (nameParts.isEmpty()) {
+            return null;
+        }
+        TableDefinition target = copy.insert().table();
+        boolean hasDefaultName = nameParts.equals(List.of(target.schemaName(), target.name() + "_" + optionName));
+        String url = Objects.requireNonNull(copy.bucket()).url();
+        return new AuxiliaryTable(
+                session,
+                run,
+                nameParts,
+                columnsSql,
+                hasDefaultName
+                        ? new DefaultTableOwners(
+                                session.getAccess(), nameParts, target, owner -> checkAccess(owner, url, false))
+                        : null);
     }
 
     private void addReport(BucketLoader.LoadReport report, long rejectLimit, WriteReservation reservation) {

@@ -229,9 +229,7 @@ final class SessionState implements TransactionManager.Listener {
                         path,
                         values.getTimeZone(),
                         values.getTimeZone(),
-                        new StatementRoles(
-                                filter.getAccess().getPrincipal(),
-                                values.getValue("row_security").equals("on")),
+                        StatementRoles.create(filter.getAccess().getPrincipal(), values),
                         services.commitService().getEnvironment().tableStorage().getMinInheritedColumnCount())));
     }
 

@@ -11,6 +11,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
+import io.wharf.engine.access.StatementRoles;
 import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.settings.SettingValues;
 import io.wharf.engine.settings.Settings;
@@ -45,14 +46,23 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     private record PrivilegeCheck(Principal user, BoundPlan plan, SchemaCatalog catalog) {}
 
+    /** Decides for each plan of a run whose rights its expressions have. It refuses the plan by throwing. */
+    interface OwnerSelector {
+        /** Returns the table whose owner the expressions run for, or null if they run for the current role. */
+        @Nullable
+        TableDefinition findTable(BoundPlan plan, SchemaCatalog catalog);
+    }
+
     private final SessionState session;
     /** That of the role at the start, which a later SET ROLE must not change for a catch-up or the commit. */
     private final SessionAccess access;
 
     private final StatementHandle statement;
     private final StatementContext context;
-    /** That of the last plan's expressions: {@link #context}, or in a refresh that of the view's owner. */
+    /** That of the last plan's expressions: {@link #context}, or that of the owner which {@link #ownerSelector} has chosen. */
     private volatile StatementContext planContext;
+
+    private OwnerSelector ownerSelector = (plan, _) -> CommandQueries.findRefreshedView(plan.getCommand());
 
     private final Transaction transaction;
     private final SearchPathFilter pathFilter;
@@ -86,7 +96,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
             SearchPathFilter pathFilter) {
         this.pathFilter = pathFilter;
         this.session = session;
-        this.access = session.getAccess();
+        this.access = pathFilter.getAccess();
         this.statement = statement;
         this.context = new StatementContext(session, statement.convertParameters(parameters), cancellation);
         this.planContext = context;
@@ -96,6 +106,10 @@ final class StatementRun implements StatementScope, SchemaHistory {
     /** Returns a run of this run's batch, with the same cancellation and the same resolution of names. */
     StatementRun createBatchRun(StatementHandle variant, List<@Nullable Object> parameters) {
         return new StatementRun(session, variant, parameters, getCancellation(), pathFilter);
+    }
+
+    void setOwnerSelector(OwnerSelector selector) {
+        ownerSelector = selector;
     }
 
     StatementHandle getStatement() {
@@ -200,24 +214,17 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public BoundPlan bindPlan(SchemaCatalog catalog) {
         session.activeStatement.releaseResumedRun(this);
-        BoundPlan plan = session.bindInEnvironment(catalog, getSettingValues(), pathFilter, environment -> {
-            context.setBoundSearchPath(environment.searchPath());
-            return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
-        });
-        if (session.isAdministrative()) {
-            AdministrativeSessions.checkStatement(plan.getBoundStatement(), session.getDatabaseName());
-        }
+        BoundPlan plan = bindCheckedPlan(catalog);
         context.setBoundStatement(plan.getBoundStatement());
         pastTables = plan.getBoundStatement().pastTables();
         context.setListedColumns(plan.getBoundStatement().listedColumns());
-        checkPrivileges(plan, catalog);
         if (plan.getBoundStatement().uses().hasFalliblePolicy()) {
             context.setViewSourceCheck(() -> false);
         } else if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
             context.setViewSourceCheck(() -> access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
         }
-        TableDefinition refreshed = CommandQueries.findRefreshedView(plan.getCommand());
-        planContext = refreshed == null ? context : context.createOwnerContext(refreshed, catalog);
+        TableDefinition ownedTable = ownerSelector.findTable(plan, catalog);
+        planContext = ownedTable == null ? context : context.createOwnerContext(ownedTable, catalog);
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
             plan.getQueries().checkConstants(planContext);
             return plan;
@@ -228,7 +235,13 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public void checkCurrentRoles() {
         if (lastCheck != null && !lastCheck.user.equals(access.getPrincipal())) {
-            checkPrivileges(lastCheck.plan, lastCheck.catalog);
+            Principal user = access.checkStatement(lastCheck.plan.getBoundStatement(), lastCheck.catalog, transaction);
+            if (!hasPoliciesOf(lastCheck.plan, user)) {
+                throw new WharfException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access due to a concurrent change of the roles that select row security policies");
+            }
+            lastCheck = new PrivilegeCheck(user, lastCheck.plan, lastCheck.catalog);
         }
         // An access edit is authorized while it is planned.
         if (lastCheck != null && lastEditUser != null && !lastEditUser.hasOnlyRolesOf(access.getPrincipal())) {
@@ -236,10 +249,43 @@ final class StatementRun implements StatementScope, SchemaHistory {
         }
     }
 
-    private void checkPrivileges(BoundPlan plan, SchemaCatalog catalog) {
-        Principal user = access.getPrincipal();
-        access.checkStatement(plan.getBoundStatement(), catalog, transaction);
-        lastCheck = new PrivilegeCheck(user, plan, catalog);
+    /** Returns a plan whose policies were selected for the same roles that have passed its check of privileges. */
+    private BoundPlan bindCheckedPlan(SchemaCatalog catalog) {
+        boolean confirmsMemberships = lastCheck == null;
+        while (true) {
+            BoundPlan plan = session.bindInEnvironment(catalog, getSettingValues(), pathFilter, environment -> {
+                context.setBoundSearchPath(environment.searchPath());
+                return generatedIds.runBinding(() -> statement.refreshPlan(environment, this));
+            });
+            if (session.isAdministrative()) {
+                AdministrativeSessions.checkStatement(plan.getBoundStatement(), session.getDatabaseName());
+            }
+            Principal user;
+            try {
+                user = access.checkStatement(plan.getBoundStatement(), catalog, transaction);
+            } catch (WharfException denial) {
+                if (hasPoliciesOf(plan, access.getPrincipal())) {
+                    throw denial;
+                }
+                continue;
+            }
+            if (user.equals(access.confirmPolicyRoles(
+                            user, plan.getBoundStatement().uses(), confirmsMemberships))
+                    && hasPoliciesOf(plan, user)) {
+                lastCheck = new PrivilegeCheck(user, plan, catalog);
+                return plan;
+            }
+            confirmsMemberships = false;
+        }
+    }
+
+    private boolean hasPoliciesOf(BoundPlan plan, Principal user) {
+        return plan.getBoundStatement().uses().isValidFor(StatementRoles.create(user, getSettingValues()));
+    }
+
+    @Override
+    public String getRoleId() {
+        return access.getRoleId();
     }
 
     @Override

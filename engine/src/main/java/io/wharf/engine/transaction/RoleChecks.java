@@ -1,6 +1,8 @@
 package io.wharf.engine.transaction;
 
 import io.wharf.engine.statement.BoundPlan;
+import io.wharf.engine.write.StatementScope;
+import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import java.util.ArrayList;
@@ -15,8 +17,11 @@ final class RoleChecks {
     /** The size of {@link #checks} at each savepoint. */
     private final List<Integer> savedCounts = new ArrayList<>(0);
 
-    void addCheck(BoundPlan plan, Runnable check) {
-        checks.putIfAbsent(describeAccess(plan), check);
+    void addCheck(BoundPlan plan, StatementScope scope) {
+        BoundStatement statement = plan.getBoundStatement();
+        checks.putIfAbsent(
+                List.of(scope.getRoleId(), describeAccess(plan), statement.uses(), statement.literalSchemaNames()),
+                scope::checkCurrentRoles);
     }
 
     void runChecks() {

@@ -331,7 +331,7 @@ public final class Transaction {
                             || sharesSnapshotWithWrites(endsTransaction));
             // The run may have bound another plan.
             disableCatchUpForSettings(statement.getPlan());
-            roleChecks.addCheck(statement.getPlan(), statement.getRoleCheck());
+            roleChecks.addCheck(statement.getPlan(), statement.getScope());
             log.addWrite(statement, getWorkspace(), changed, inBlock, System.nanoTime() - startNanos);
             if (!endsTransaction) {
                 log.accountStatement(statement.getPlan(), statement.getScope(), statement.estimateBatchBytes());
@@ -373,7 +373,7 @@ public final class Transaction {
             stagedOnlyAccessEdits = false;
             pinIsReferenced = true;
             disableCatchUpForSettings(plan);
-            roleChecks.addCheck(plan, statement.getScope()::checkCurrentRoles);
+            roleChecks.addCheck(plan, statement.getScope());
             log.addLocks(statement, getBase(), inBlock, System.nanoTime() - startNanos);
             log.accountStatement(plan, statement.getScope(), 0);
         } finally {

@@ -19,8 +19,11 @@ public interface StatementScope {
     /** Returns the statement's plan for {@code catalog}, after checking the user's privileges. */
     BoundPlan bindPlan(SchemaCatalog catalog);
 
-    /** Repeats the privilege check of the last {@link #bindPlan} if roles or memberships have changed since. */
+    /** Repeats the privilege check of the last {@link #bindPlan} if roles or memberships have changed since. Throws 40001 if they select other policies. */
     void checkCurrentRoles();
+
+    /** Returns the id of the role that the statement runs as. */
+    String getRoleId();
 
     /** Returns the changes that {@code command} makes to {@code catalog}, owners and grants included, or null if it is no DDL. */
     Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog);

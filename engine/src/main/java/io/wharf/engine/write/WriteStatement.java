@@ -234,11 +234,6 @@ public final class WriteStatement {
         scope.resumeStatement();
     }
 
-    /** Returns {@link StatementScope#checkCurrentRoles} without a reference to the statement's rows. */
-    public Runnable getRoleCheck() {
-        return scope::checkCurrentRoles;
-    }
-
     Command.@Nullable ChangeSchema findLastSchemaChange() {
         return lastSchemaChange;
     }

@@ -29,7 +29,14 @@ public record RelationUses(
 
     /** The arguments and the result of a call of {@link PolicyRoles#selectPolicies}. */
     public record PolicySelection(
-            AccessList table, @Nullable String viewOwnerId, Optional<List<RowPolicy>> policies) {}
+            AccessList table, @Nullable String viewOwnerId, Optional<List<RowPolicy>> policies) {
+        /** Returns whether row security applies, and the table has a policy for other roles than the reader's. */
+        public boolean omitsPolicy() {
+            return policies.filter(selected ->
+                            selected.size() < table.getRowSecurity().policies().size())
+                    .isPresent();
+        }
+    }
 
     /** Returns whether {@code roles} would get the same policies. */
     public boolean isValidFor(PolicyRoles roles) {

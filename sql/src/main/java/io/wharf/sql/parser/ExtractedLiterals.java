@@ -82,7 +82,9 @@ public record ExtractedLiterals(String sql, List<SqlType> types, List<String> te
         int depth = 0;
         for (int index = 0; index < tokens.size(); index++) {
             Token token = tokens.get(index);
-            if (token.kind() == TokenKind.PARAMETER || token.kind() == TokenKind.LISTED_ROWS || token.matchesAny(GROUPING_WORDS)) {
+            if (token.kind() == TokenKind.PARAMETER
+                    || token.kind() == TokenKind.LISTED_ROWS
+                    || token.matchesAny(GROUPING_WORDS)) {
                 return List.of();
             } else if (token.matches("(")) {
                 activeDepths.set(depth + 1, activeDepths.get(depth));

@@ -1,11 +1,8 @@
 package io.wharf.sql.plan;
 
 import io.wharf.data.PartialSession;
-import io.wharf.data.SessionContext;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The session for calls of immutable functions, whose results depend on no session state. */
 enum ImmutableCallSession implements PartialSession {

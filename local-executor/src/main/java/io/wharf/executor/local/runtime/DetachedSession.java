@@ -3,8 +3,6 @@ package io.wharf.executor.local.runtime;
 import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
 import java.time.ZoneId;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The part of a session that the expressions of a summary or an index can read after their statement has ended. */
 public record DetachedSession(

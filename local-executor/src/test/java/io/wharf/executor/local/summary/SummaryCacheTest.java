@@ -1,9 +1,9 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.data.UserObject;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.data.UserObject;
 import io.wharf.executor.local.MutatingDatabase;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
@@ -163,7 +163,8 @@ class SummaryCacheTest {
 
     @Test
     void sweepKeepsRowsWhoseFilterNamesAUserDefinedType() {
-        String query = "SELECT count(*) FROM facts WHERE id %% 10 < length(format_type(%d, NULL))".formatted(UserObject.FIRST_OID);
+        String query = "SELECT count(*) FROM facts WHERE id %% 10 < length(format_type(%d, NULL))"
+                .formatted(UserObject.FIRST_OID);
         fixture.repeatQuery(query);
         assertThat(fixture.getStatistics().answerCount()).isPositive();
         database.insertFacts(2000);
