@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,5 +52,25 @@ public record RowPolicy(
 
     public RowPolicy withRoleIds(Set<String> newRoleIds) {
         return new RowPolicy(name, permissive, command, Set.copyOf(newRoleIds), using, check);
+    }
+
+    public Stream<String> streamTexts() {
+        return Stream.concat(Stream.ofNullable(using), Stream.ofNullable(check)).map(Condition::sql);
+    }
+
+    public RowPolicy mapRelationIds(LongUnaryOperator mapId) {
+        UnaryOperator<ViewDefinition.Dependency> mapDependency = dependency -> new ViewDefinition.Dependency(
+                dependency.writtenName(), mapId.applyAsLong(dependency.relationId()), dependency.columns());
+        UnaryOperator<Condition> mapCondition = condition -> new Condition(
+                condition.sql,
+                mapDependency.apply(condition.table),
+                condition.dependencies.stream().map(mapDependency).toList());
+        return new RowPolicy(
+                name,
+                permissive,
+                command,
+                roleIds,
+                using == null ? null : mapCondition.apply(using),
+                check == null ? null : mapCondition.apply(check));
     }
 }

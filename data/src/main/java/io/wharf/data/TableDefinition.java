@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -184,6 +185,23 @@ public record TableDefinition(
                 nextColumnId,
                 checks,
                 newIdentities,
+                keyName,
+                indexes,
+                comments,
+                foreignKeys,
+                variant);
+    }
+
+    public TableDefinition mapColumns(UnaryOperator<ColumnDefinition> mapColumn) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns.stream().map(mapColumn).toList(),
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
                 keyName,
                 indexes,
                 comments,

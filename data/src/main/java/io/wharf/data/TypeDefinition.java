@@ -46,4 +46,9 @@ public record TypeDefinition(
     public TypeDefinition withName(String newSchemaName, String newName) {
         return new TypeDefinition(id, newSchemaName, newName, labels, base, checks, comments);
     }
+
+    /** Returns whether this type still has each label of {@code earlier}, in the same order. */
+    public boolean hasLabelsOf(TypeDefinition earlier) {
+        return labels.stream().filter(earlier.labels::contains).toList().equals(earlier.labels);
+    }
 }

@@ -356,11 +356,14 @@ public final class SessionAccess {
                     format);
         }
         Command.ChangeSchema ddl = CommandQueries.findSchemaChange(command);
+        RestoredTables restored = new RestoredTables(environment.catalog(), snapshots.getDatabase(), principal);
         return ddl == null
                 ? null
                 : new Command.ChangeSchema(
                         ddl.commandTag(),
-                        SequenceChanges.completeChanges(ddl, environment.catalog(), format).changes().stream()
+                        SequenceChanges.completeChanges(restored.keepLaterCounters(ddl), environment.catalog(), format)
+                                .changes()
+                                .stream()
                                 .map(change -> separateGenerators(
                                         change,
                                         command instanceof Command.CloneTable,
@@ -368,6 +371,7 @@ public final class SessionAccess {
                                         transaction))
                                 .flatMap(change -> new InitialAccessLists(this, principal, environment.catalog())
                                         .addOwnership(change, ddl.commandTag()))
+                                .map(change -> restored.addRowSecurity(change, command))
                                 .toList(),
                         ddl.notices());
     }

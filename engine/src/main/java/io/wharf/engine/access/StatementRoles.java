@@ -33,4 +33,9 @@ public record StatementRoles(Principal user, boolean allowsFiltering) implements
     Principal getReader(@Nullable String viewOwnerId) {
         return viewOwnerId == null ? user : user.findOtherPrincipal(viewOwnerId).orElse(user);
     }
+
+    @Override
+    public boolean isSuperuser(String roleId) {
+        return user.findOtherPrincipal(roleId).filter(Principal::isSuperuser).isPresent();
+    }
 }

@@ -7,7 +7,9 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
@@ -17,6 +19,7 @@ import io.wharf.table.partial.BaseUsage;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -55,7 +58,9 @@ final class TableVacuum {
     /** Returns false if the table has been dropped meanwhile. */
     private boolean vacuumUnlessDropped(long tableId) {
         try {
-            vacuumTable(tableId);
+            while (!tryVacuum(tableId)) {
+                CancellationPoints.checkCancelled();
+            }
             rebuildIndexes(tableId);
             return true;
         } catch (WharfException exception) {
@@ -81,17 +86,78 @@ final class TableVacuum {
         }
     }
 
-    /** Afterwards, the table holds no value that was deleted before the call. */
-    private void vacuumTable(long tableId) {
+    /** Returns false if the table's definition has changed meanwhile, as by a restore, which may have brought old files back. */
+    private boolean tryVacuum(long tableId) {
+        long definitionVersion;
+        List<ColumnDefinition> addedColumns;
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            DatabaseState state = pin.getState();
+            TableDefinition table = state.getTable(tableId).getDefinition();
+            if (table.columns().size() > state.getStorage().getMinInheritedColumnCount()) {
+                session.services.commitService().requireFeature(FormatFeature.BASE_FENCE);
+            }
+            definitionVersion = state.getPersistentCatalog().getDefinitionVersion(tableId);
+            addedColumns = table.columns().stream()
+                    .filter(TableVacuum::hasFormerDefault)
+                    .toList();
+        }
+        vacuumTable(tableId, addedColumns);
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            DatabaseState state = pin.getState();
+            return state.getPersistentCatalog().getDefinitionVersion(tableId) == definitionVersion
+                    && (addedColumns.isEmpty() || tryRemoveMissingValues(state, state.getTable(tableId), addedColumns));
+        }
+    }
+
+    /** Returns whether the definition keeps, for the rows from before {@code column} was added, a value that is no longer its default. */
+    private static boolean hasFormerDefault(ColumnDefinition column) {
+        return column.missingValueText() != null
+                && (column.defaultSql() == null || !column.defaultSql().contains(column.missingValueText()));
+    }
+
+    private static boolean lacksAnyColumn(Segment segment, List<ColumnDefinition> columns) {
+        return columns.stream()
+                .anyMatch(column -> segment.data() instanceof DataFile file
+                        ? file.findStatistics(column.id()) == null
+                        : !((MemoryRows) segment.data()).storesColumn(column)
+                                || BaseUsage.inheritsMissingValue(segment, column));
+    }
+
+    private boolean tryRemoveMissingValues(DatabaseState state, TableSnapshot table, List<ColumnDefinition> columns) {
+        if (table.getSegments().stream().anyMatch(segment -> lacksAnyColumn(segment, columns))) {
+            return false;
+        }
+        TableDefinition altered = table.getDefinition()
+                .mapColumns(column -> columns.contains(column) ? column.withMissingValueText(null) : column);
+        try {
+            database.commitTransaction(
+                    Workspace.begin(state).applySchemaChanges(List.of(new SchemaChange.AlterRelation(altered))),
+                    Workspace::rebase);
+            return true;
+        } catch (WharfException exception) {
+            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                throw exception;
+            }
+            return false;
+        }
+    }
+
+    /** Afterwards, the table holds no value that was deleted before the call, and each row stores {@code addedColumns}. */
+    private void vacuumTable(long tableId, List<ColumnDefinition> addedColumns) {
         long sealVersion = database.commitRewrite(Changes.createSealTail(tableId));
-        Predicate<Segment> needsRewrite =
-                inspectTable(tableId, sealVersion, table -> createSegmentFilter(table, sealVersion));
-        long version = rewriteSegments(tableId, sealVersion, _ -> needsRewrite);
+        Predicate<Segment> needsRewrite = inspectTable(
+                        tableId, sealVersion, table -> createSegmentFilter(table, sealVersion))
+                .or(segment -> segment.data() instanceof DataFile && lacksAnyColumn(segment, addedColumns));
+        // Until this version, a distributed update may copy a sealed chunk with its deleted rows, as the base of its
+        // rows.
+        long rewrittenVersion = rewriteSegments(tableId, sealVersion, _ -> needsRewrite);
+        long version = rewrittenVersion;
         // Partial rows keep the rewritten files as their bases, and concurrent updates pass those on until the rows are
         // final.
         Function<TableSnapshot, Predicate<Segment>> keepsOldBase = table -> {
             BaseUsage usage = new BaseUsage(table);
-            return segment -> usage.listRetiredBases(segment).stream().anyMatch(key -> isOlder(key, sealVersion));
+            return segment -> usage.listRetiredBases(segment).stream().anyMatch(key -> isOlder(key, rewrittenVersion))
+                    || addedColumns.stream().anyMatch(column -> BaseUsage.inheritsMissingValue(segment, column));
         };
         while (true) {
             long nextBulkId;

@@ -473,10 +473,14 @@ public final class WriteStatement {
     private Workspace cloneRows(Command.CloneTable clone, Workspace workspace) {
         for (PastTable past : plan.getBoundStatement().pastTables()) {
             if (past.scanId() == clone.sourceId()) {
-                return workspace.cloneRows(
-                        clone.targetId(),
-                        Workspace.begin(scope.getPastState(past.version())),
-                        past.definition().id());
+                DatabaseState state = scope.getPastState(past.version());
+                return clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)
+                        ? workspace.restoreRows(
+                                clone.targetId(), state, past.definition().id())
+                        : workspace.cloneRows(
+                                clone.targetId(),
+                                Workspace.begin(state),
+                                past.definition().id());
             }
         }
         return workspace.cloneRows(clone.targetId(), workspace, clone.sourceId());

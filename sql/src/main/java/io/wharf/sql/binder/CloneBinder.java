@@ -10,12 +10,11 @@ import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.ForeignKey;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.RowSecurity;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
-import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.ViewDefinition;
@@ -28,7 +27,6 @@ import io.wharf.sql.system.ObjectNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -46,18 +44,27 @@ final class CloneBinder {
     }
 
     Command bindClone(SchemaSyntax.CloneTable clone) {
-        TableDefinition source = clone.source() instanceof TableSyntax.PastTable past
-                ? resolvePastTable(past, "CLONE").getScannedDefinition()
+        PastTable pastTable =
+                clone.source() instanceof TableSyntax.PastTable past ? resolvePastTable(past, "CLONE") : null;
+        TableDefinition source = pastTable != null
+                ? pastTable.getScannedDefinition()
                 : resolveCurrentTable((TableSyntax.NamedTable) clone.source());
         if (source.isPartition()) {
             throw WharfException.createUnsupported("CLONE of a partition");
         }
         CreateBinder creator = new CreateBinder(context);
         TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
+        if (pastTable != null) {
+            target = new PastReferences(context, pastTable, target, notices).cloneDefaults();
+        }
+        Command.ChangeSchema create =
+                creator.createRelation("CREATE TABLE", target, clone.relation().ifNotExists());
+        notices.addAll(create.notices());
         return new Command.CloneTable(
-                creator.createRelation("CREATE TABLE", target, clone.relation().ifNotExists()),
+                new Command.ChangeSchema(create.commandTag(), create.changes(), notices),
                 source.id(),
-                target.id());
+                target.id(),
+                RowSecurity.NONE);
     }
 
     Command bindRestore(SchemaSyntax.RestoreTable restore) {
@@ -70,19 +77,19 @@ final class CloneBinder {
             checkRestorable(table);
             checkNotShadowed(restore.source().name(), table);
             checkViews(past, table);
-            List<SchemaChange> changes = new ArrayList<>(List.of(
-                    new SchemaChange.TruncateTable(table.id()),
-                    new SchemaChange.AlterRelation(restoreForeignKeys(past, copyDefinition(past, table)))));
-            changes.addAll(restoreOwnedSequences(source, table));
+            PastReferences references = new PastReferences(context, source, copyDefinition(past, table), notices);
+            List<SchemaChange> changes = references.restoreTable(restored ->
+                    List.of(new SchemaChange.TruncateTable(table.id()), new SchemaChange.AlterRelation(restored)));
             AccessKey key = new AccessKey.Relation(table.id());
             if (table.id() != past.id()) {
                 // The grants on the new table were not given for the rows of the dropped one.
                 changes.add(new SchemaChange.ReplaceAccessList(
                         key,
                         catalog.getAccessLists().get(key),
-                        new AccessList(findOwner(catalog, table).orElse(null), Map.of())));
+                        new AccessList(PastReferences.findOwner(catalog, table).orElse(null), Map.of())));
             }
-            return new Command.CloneTable(createRestore(changes), source.scanId(), table.id());
+            RowSecurity rowSecurity = table.id() == past.id() ? RowSecurity.NONE : references.restoreRowSecurity();
+            return new Command.CloneTable(createRestore(changes), source.scanId(), table.id(), rowSecurity);
         }
         if (current != null) {
             throw CreateBinder.createDuplicateRelationError(past.name())
@@ -94,54 +101,16 @@ final class CloneBinder {
                 List.of(past.schemaName(), past.name()), restore.source().name().offset());
         TableDefinition target =
                 copyDefinition(past, creator.defineEmptyTable(new SchemaSyntax.NewRelation(name, false, false)));
-        List<SchemaChange> changes =
-                new ArrayList<>(creator.createRelation(RESTORE_TAG, restoreForeignKeys(past, target), false)
-                        .changes());
-        changes.addAll(restoreOwnedSequences(source, target));
-        return new Command.CloneTable(createRestore(changes), source.scanId(), target.id());
+        PastReferences references = new PastReferences(context, source, target, notices);
+        List<SchemaChange> changes = references.restoreTable(
+                restored -> creator.createRelation(RESTORE_TAG, restored, false).changes());
+        RowSecurity rowSecurity = references.restoreRowSecurity();
+        return new Command.CloneTable(createRestore(changes), source.scanId(), target.id(), rowSecurity);
     }
 
     private Command.ChangeSchema createRestore(List<SchemaChange> changes) {
         return ForeignKeyChanges.completeChanges(
                 context, new Command.ChangeSchema(RESTORE_TAG, changes, notices), false);
-    }
-
-    /** Returns {@code target} with those foreign keys of {@code past} whose unique keys still exist. */
-    private TableDefinition restoreForeignKeys(TableDefinition past, TableDefinition target) {
-        List<ForeignKey> keys = new ArrayList<>();
-        for (ForeignKey key : past.foreignKeys()) {
-            if (key.parentId() == past.id()) {
-                keys.add(key.withParentId(target.id()));
-            } else if (catalog.findRelation(key.parentId()).orElse(null) instanceof TableDefinition parent
-                    && parent.findUniqueKey(key.parentColumnIds()).isPresent()) {
-                keys.add(key);
-            } else {
-                notices.add("constraint \"%s\" is not restored, because the key that it refers to has been dropped"
-                        .formatted(key.name()));
-            }
-        }
-        return target.withForeignKeys(List.copyOf(keys));
-    }
-
-    /** Recreates the dropped sequences that {@code source} owned. Each keeps its id, to which defaults refer, and its counter. */
-    private List<SchemaChange> restoreOwnedSequences(PastTable source, TableDefinition target) {
-        Predicate<String> isUsed = name ->
-                ObjectNames.findOwner(catalog, target.schemaName(), name).isPresent();
-        List<SchemaChange> changes = new ArrayList<>();
-        for (RelationDefinition relation :
-                context.getPastTables().getCatalog(source).getRelations()) {
-            if (relation instanceof SequenceDefinition sequence
-                    && sequence.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId)
-                    && tableId == source.definition().id()
-                    && catalog.findRelation(sequence.id()).isEmpty()) {
-                String name = isUsed.test(sequence.name())
-                        ? ObjectNames.generateName(sequence.name(), "", "restored", isUsed)
-                        : sequence.name();
-                changes.add(new SchemaChange.CreateRelation(sequence.withName(target.schemaName(), name)
-                        .withOptions(sequence.options(), new SequenceDefinition.OwningColumn(target.id(), columnId))));
-            }
-        }
-        return changes;
     }
 
     /** Throws 42P07 if {@code name}, which resolved to {@code table} at the past version, now resolves to another schema's relation. */
@@ -162,8 +131,8 @@ final class CloneBinder {
     private boolean isRecreation(TableDefinition current, PastTable source) {
         TableDefinition past = source.definition();
         return catalog.findRelation(past.id()).isEmpty()
-                && findOwner(catalog, current)
-                        .equals(findOwner(context.getPastTables().getCatalog(source), past))
+                && PastReferences.findOwner(catalog, current)
+                        .equals(PastReferences.findOwner(context.getPastTables().getCatalog(source), past))
                 && past.columns().size() == current.columns().size()
                 && Streams.zip(
                                 past.columns().stream(),
@@ -172,11 +141,6 @@ final class CloneBinder {
                                         && hasSameType(column, other)
                                         && (column.id() == other.id() || column.id() >= current.nextColumnId()))
                         .allMatch(Boolean::booleanValue);
-    }
-
-    private static Optional<String> findOwner(SchemaCatalog catalog, TableDefinition table) {
-        return Optional.ofNullable(catalog.getAccessLists().get(new AccessKey.Relation(table.id())))
-                .map(AccessList::owner);
     }
 
     private static boolean hasSameType(ColumnDefinition column, ColumnDefinition other) {
@@ -214,10 +178,7 @@ final class CloneBinder {
     }
 
     private static boolean acceptsPastValues(TypeDefinition current, TypeDefinition past) {
-        return current.labels().stream()
-                        .filter(past.labels()::contains)
-                        .toList()
-                        .equals(past.labels())
+        return current.hasLabelsOf(past)
                 && Lists.transform(past.checks(), CheckConstraint::sql)
                         .containsAll(Lists.transform(current.checks(), CheckConstraint::sql))
                 && (current.columns().stream().noneMatch(ColumnDefinition::notNull)

@@ -6,6 +6,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeDefinition;
+import io.wharf.sql.command.PastTable;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -95,6 +96,9 @@ record Enums(BindContext context) {
 
     /** Returns what sorts as {@code value} does: its rank if it is an enum, and otherwise itself. */
     Expression convertToRank(Expression value) {
+        if (isEnum(value)) {
+            requirePastLabels(value.type());
+        }
         return !isEnum(value)
                 ? value
                 : value.type().elementType() == null
@@ -187,5 +191,24 @@ record Enums(BindContext context) {
     private static Expression createCall(String name, Expression... arguments) {
         return FunctionCatalog.createCall(
                 FunctionCatalog.resolveScalar(name, Coercions.getTypes(List.of(arguments))), List.of(arguments));
+    }
+
+    /** Throws 0A000 if the statement reads a past table with a label of {@code type} that has been renamed since, and so has no rank. */
+    private void requirePastLabels(SqlType type) {
+        for (PastTable table : context.getPastTables().listTables()) {
+            if (table.definition().columns().stream()
+                            .anyMatch(column -> column.type().getEnumId() == type.getEnumId())
+                    && context.getPastTables()
+                                    .getCatalog(table)
+                                    .findRelation(type.getEnumId())
+                                    .orElse(null)
+                            instanceof TypeDefinition past
+                    && !past.withLabels(getLabels(type)).hasLabelsOf(past)) {
+                throw WharfException.createUnsupported(
+                                "ordering the type %s, which has a renamed label since version %d,"
+                                        .formatted(formatName(type), table.version()))
+                        .withHint("Cast the values to text.");
+            }
+        }
     }
 }

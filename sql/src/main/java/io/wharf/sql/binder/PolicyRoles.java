@@ -17,4 +17,8 @@ public interface PolicyRoles {
      * @param viewOwnerId the reader; null for the statement's user
      */
     Optional<List<RowPolicy>> selectPolicies(AccessList table, @Nullable String viewOwnerId);
+
+    default boolean isSuperuser(String roleId) {
+        return false;
+    }
 }

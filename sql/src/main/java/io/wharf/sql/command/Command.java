@@ -1,6 +1,7 @@
 package io.wharf.sql.command;
 
 import io.wharf.data.LockMode;
+import io.wharf.data.RowSecurity;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -43,8 +44,10 @@ public sealed interface Command
     /**
      * CLONE or RESTORE. Unless {@code change} is empty, it leaves {@code targetId} without rows, and the target then gets those of
      * {@code sourceId}, which is a table's id or the scan id of a {@link PastTable}.
+     *
+     * @param rowSecurity that of the target, if {@code change} creates it or replaces its access list
      */
-    record CloneTable(ChangeSchema change, long sourceId, long targetId) implements Command {
+    record CloneTable(ChangeSchema change, long sourceId, long targetId, RowSecurity rowSecurity) implements Command {
         public static final String RESTORE_TAG = "RESTORE TABLE";
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.table.partial;
 
 import com.google.common.base.Suppliers;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
@@ -96,5 +97,20 @@ public final class BaseUsage {
             }
         }
         return keys;
+    }
+
+    /** Returns whether a row of {@code segment} inherits from an unflushed row that was written before {@code column} was added. */
+    public static boolean inheritsMissingValue(Segment segment, ColumnDefinition column) {
+        PartialRowList rows = segment.data() instanceof MemoryChunk chunk ? chunk.findPartialRows() : null;
+        return rows != null
+                && rows.stream().anyMatch(row -> {
+                    PartialRow oldest = row;
+                    for (PartialRow baseRow = row.findPartialBase();
+                            baseRow != null;
+                            baseRow = baseRow.findPartialBase()) {
+                        oldest = baseRow;
+                    }
+                    return oldest.base() instanceof MemoryChunk base && !base.storesColumn(column);
+                });
     }
 }

@@ -80,6 +80,17 @@ record StagedTable(
                 baseVersions);
     }
 
+    StagedTable withBaseVersion(long version) {
+        return new StagedTable(
+                deletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                movedChunk,
+                replacedChunkKeys,
+                HashTreePSet.singleton(version));
+    }
+
     StagedTable addBaseVersion(long version) {
         return new StagedTable(
                 deletes,
@@ -145,7 +156,7 @@ record StagedTable(
             }
         }
         if (write.getFilesOrBuilderList().stream()
-                .anyMatch(file -> file.getFile().hasBases())) {
+                .anyMatch(file -> file.getFile().hasBases() || (committed != null && file.hasSourceVersion()))) {
             write.addAllBaseVersions(new TreeSet<>(baseVersions));
         }
         if (sharedIndexes != null) {

@@ -167,8 +167,8 @@ public final class TableWriter implements AutoCloseable {
     }
 
     /** Inserts the live rows of {@code chunk}, which is a segment of another table. */
-    void copyRows(TableSegment chunk) {
-        fileWriter.appendLiveRows(chunk, true);
+    void copyRows(TableSegment chunk, boolean keepsPartialRows) {
+        fileWriter.appendLiveRows(chunk, keepsPartialRows);
         rowCountChange += chunk.getLiveRowCount();
         if (!fileWriter.getBufferedPartialRows().isEmpty()) {
             // They replace no row of this table, so only a file can name their bases.

@@ -3,6 +3,7 @@ package io.wharf.table.write;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ObjectReferences;
@@ -120,14 +121,16 @@ public final class Workspace {
                 .anyMatch(staged -> staged.baseVersions().contains(base.getVersion()));
     }
 
-    /** Returns whether an uploaded partial file may inherit from a file that a VACUUM FULL up to {@code state} has erased. */
+    /** Returns whether a restored file may be, or an uploaded partial file may inherit from, a file that a VACUUM FULL up to {@code state} has erased. */
     public boolean inheritsErasedFiles(DatabaseState state) {
         for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
             TableState committed = state.findTableState(entry.getKey());
             if (committed != null
                     && committed.getCounters().fencesAnyVersion(entry.getValue().baseVersions())
                     && view.getTableState(entry.getKey()).listSegments(RowIdSpace.STAGED).stream()
-                            .anyMatch(segment -> segment.getRows() instanceof StoredFile file && file.isPartial())) {
+                            .anyMatch(segment -> segment.getRows() instanceof StoredFile file
+                                    && (file.isPartial()
+                                            || entry.getValue().sourceVersions().containsKey(file.getObjectKey())))) {
                 return true;
             }
         }
@@ -220,13 +223,48 @@ public final class Workspace {
      * @param source this workspace, or one that was begun on a past version; its base stays pinned until the commit
      */
     public Workspace cloneRows(long targetId, Workspace source, long sourceId) {
+        return fillTable(targetId, source, sourceId, false);
+    }
+
+    /** As {@link #cloneRows} from a past version. If a VACUUM FULL may have run since, it shares no file that holds more than live values. */
+    public Workspace restoreRows(long targetId, DatabaseState past, long sourceId) {
+        TableState current = base.findTableState(sourceId);
+        boolean mayBeErased = current == null
+                || current.getCounters().fencesAnyVersion(List.of(past.getVersion()))
+                || !scope.storage().getClusterFormat().allowsFeature(FormatFeature.BASE_FENCE);
+        TableState source = past.getTableState(sourceId);
+        TableState replaced = base.findTableState(targetId);
+        boolean isFenced = replaced != null && replaced.getCounters().fencesAnyVersion(List.of(past.getVersion()));
+        Workspace filled = fillTable(
+                targetId,
+                begin(past),
+                sourceId,
+                (mayBeErased || isFenced)
+                        && source.getTree().listSegments().stream()
+                                .anyMatch(segment -> holdsDeadValues(segment, source)));
+        // The fence of a later VACUUM FULL makes the restore run again.
+        return filled.withStagedTable(
+                filled.view.getTableState(targetId),
+                filled.getStagedTable(targetId).withBaseVersion(isFenced ? base.getVersion() : past.getVersion()));
+    }
+
+    private static boolean holdsDeadValues(TableSegment segment, TableState table) {
+        return segment.getLiveRowCount() < segment.getRowCount()
+                || segment.asSegment().data().isPartial()
+                || (segment.getRows() instanceof StoredFile file
+                        && table.getDefinition().listDroppedColumnIds().stream()
+                                .anyMatch(id -> file.findStatistics(id) != null));
+    }
+
+    private Workspace fillTable(long targetId, Workspace source, long sourceId, boolean omitsDeadValues) {
+        TableState sourceTable = source.view.getTableState(sourceId);
         TableState target = view.getTableState(targetId);
         Map<String, Long> sourceVersions =
                 new HashMap<>(source.getStagedTable(sourceId).sourceVersions());
         List<TableSegment> chunks = new ArrayList<>();
-        for (TableSegment segment :
-                source.view.getTableState(sourceId).getTree().listSegments()) {
-            if (!(segment.getRows() instanceof StoredFile file)) {
+        for (TableSegment segment : sourceTable.getTree().listSegments()) {
+            if (!(segment.getRows() instanceof StoredFile file)
+                    || (omitsDeadValues && holdsDeadValues(segment, sourceTable))) {
                 chunks.add(segment);
                 continue;
             }
@@ -239,7 +277,7 @@ public final class Workspace {
                 StagedDeletes.EMPTY,
                 true,
                 sourceVersions,
-                SharedIndexes.tryShareIndexes(source.view.getTableState(sourceId)),
+                omitsDeadValues ? null : SharedIndexes.tryShareIndexes(sourceTable),
                 null,
                 ConsPStack.empty(),
                 source.getStagedTable(sourceId).baseVersions().plus(source.base.getVersion()));
@@ -248,7 +286,7 @@ public final class Workspace {
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             writer.skipUniqueChecks();
-            chunks.forEach(writer::copyRows);
+            chunks.forEach(chunk -> writer.copyRows(chunk, !omitsDeadValues));
             return writer.finish();
         }
     }

@@ -1,0 +1,134 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.FormatFeature;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.engine.admission.SessionMemory;
+import io.wharf.engine.admission.WriteLimits;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After VACUUM FULL, no restore and no definition keeps an erased value. */
+@Tag("slow")
+class ErasureTest extends EngineTestBase {
+    private static final String TOTALS_SQL = "SELECT count(*), sum(id), sum(score), sum(code), count(note) FROM people";
+
+    @BeforeEach
+    void createTable() {
+        cluster.setMinInheritedColumnCount(2);
+        local.execute("CREATE TABLE people (id int PRIMARY KEY, code int UNIQUE, score int, note text)");
+        local.execute("INSERT INTO people SELECT i, i, 0, 'note' FROM generate_series(1, 30000) i");
+    }
+
+    @AfterEach
+    void resetPartialRows() {
+        cluster.setMinInheritedColumnCount(Integer.MAX_VALUE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, DELETE FROM people",
+        "3, TRUNCATE people",
+        "30000, DELETE FROM people WHERE id < 100",
+        "30000, DROP TABLE people"
+    })
+    void restoreKeepsErasedFilesOut(int updatedRowCount, String mistakeSql) {
+        Set<String> erasedKeys = listObjectKeys();
+        local.execute("INSERT INTO people SELECT i, i, 0, 'note' FROM generate_series(30001, 60000) i");
+        local.execute("UPDATE people SET score = id WHERE id <= " + updatedRowCount);
+        local.execute("DELETE FROM people WHERE id = 1");
+        String totals = local.queryValue(TOTALS_SQL);
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("VACUUM FULL people");
+        local.execute(mistakeSql);
+
+        remote.execute("RESTORE TABLE people TO VERSION AS OF " + version);
+
+        assertThat(local.queryValue(TOTALS_SQL)).isEqualTo(totals);
+        assertThat(listObjectKeys()).doesNotContainAnyElementsOf(erasedKeys);
+        for (int key : List.of(2, 29_000, 59_000)) {
+            local.expectError("INSERT INTO people VALUES (-1, %d)".formatted(key), "23505");
+            local.expectError("INSERT INTO people VALUES (%d, -1)".formatted(key), "23505");
+            assertThat(local.queryValue("SELECT id FROM people WHERE code = " + key))
+                    .isEqualTo(Integer.toString(key));
+        }
+    }
+
+    @Test
+    void restoreThatSpansVacuumKeepsErasedFilesOut() {
+        Set<String> erasedKeys = listObjectKeys();
+        local.execute("DELETE FROM people WHERE id = 1");
+        remote.execute("BEGIN; RESTORE TABLE people TO VERSION AS OF "
+                + local.queryValue("SELECT current_version FROM wharf_history"));
+        local.execute("VACUUM FULL people");
+        try {
+            remote.execute("COMMIT");
+        } catch (WharfException error) {
+            assertThat(error.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        }
+
+        assertThat(listObjectKeys()).doesNotContainAnyElementsOf(erasedKeys);
+    }
+
+    @Test
+    void vacuumRemovesTheFormerDefaultOfAnAddedColumn() {
+        local.execute("INSERT INTO people VALUES (0, 0, 0, 'unflushed')");
+        local.execute(
+                "ALTER TABLE people ADD token text DEFAULT 'secret'; ALTER TABLE people ALTER token DROP DEFAULT");
+        local.execute("UPDATE people SET score = 1 WHERE id < 3");
+
+        local.execute("VACUUM FULL people");
+
+        assertThat(remote.queryValue("SELECT count(*) FROM people WHERE token = 'secret'"))
+                .isEqualTo("30001");
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            assertThat(pin.getState()
+                            .getCatalog()
+                            .findRelation("public", "people")
+                            .orElseThrow()
+                            .toString())
+                    .doesNotContain("secret");
+        }
+    }
+
+    @Test
+    void vacuumOfAWideTableNeedsTheFence(@TempDir Path directory) {
+        try (TestCluster oldCluster = new TestCluster(
+                directory,
+                WriteLimits.createDefault(),
+                SessionMemory.Limits.createDefault(),
+                null,
+                true,
+                FormatFeature.PARTIAL_ROWS.getFormatVersion())) {
+            oldCluster.createDatabase("old");
+            oldCluster.setMinInheritedColumnCount(2);
+            try (TestSession session =
+                    new TestSession(oldCluster.getEngine(0), TestCluster.ADMIN_NAME, "old", Map.of())) {
+                session.execute("CREATE TABLE narrow (a int); CREATE TABLE wide (a int, b int, c int)");
+                session.execute("VACUUM FULL narrow");
+                session.expectError("VACUUM FULL wide", "55000");
+            }
+        }
+    }
+
+    private Set<String> listObjectKeys() {
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            return pin.getState().listObjects().stream()
+                    .map(object -> object.getKey())
+                    .collect(Collectors.toSet());
+        }
+    }
+}
