@@ -12,6 +12,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.InlineExpansion;
 import io.wharf.table.write.ReservedKeys;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
@@ -72,6 +73,7 @@ final class Committer {
         Workspace workspace = initialWorkspace;
         try {
             for (int round = 1; workspace.hasChanges(); round++) {
+                workspace = InlineExpansion.uploadLargeRows(workspace);
                 TransactionChanges changes = workspace.toChanges();
                 Changes.listWrittenTableIds(changes).forEach(replica::recordWrite);
                 if (reservationToken == 0 && announcer.startAnnouncement(changes)) {
@@ -122,6 +124,7 @@ final class Committer {
         int remainingRoundCount = MAX_LOCAL_ROUND_COUNT;
         long nextCheckNanos = System.nanoTime();
         while (workspace.hasChanges()) {
+            workspace = InlineExpansion.uploadLargeRows(workspace);
             TransactionChanges changes = workspace.toChanges();
             remainingRoundCount -= announcer.startAnnouncement(changes) ? 1 : 0;
             boolean isAnnounced;

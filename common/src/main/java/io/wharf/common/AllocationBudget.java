@@ -45,12 +45,23 @@ public final class AllocationBudget {
 
     /** As {@link #runWithinBudget(Supplier)}, with the exception of {@code createFailure}. */
     public <T> T runWithinBudget(Supplier<RuntimeException> createFailure, Supplier<T> work) {
-        Run run = new Run(createFailure);
+        Reservation reservation = new Reservation(createFailure);
         try {
-            return ScopedValue.where(CURRENT, run).call(work::get);
+            return reservation.runWork(work);
         } finally {
-            run.resizeReservation(0);
+            reservation.releaseBytes();
         }
+    }
+
+    /** Returns {@code task} for another thread, whose allocations then count for the enclosing run, if any, until that ends. */
+    public static <T> Supplier<T> propagateRun(Supplier<T> task) {
+        Reservation reservation = CURRENT.isBound() ? CURRENT.get().reservation : null;
+        return reservation == null ? task : () -> reservation.runWork(task);
+    }
+
+    /** Returns what the enclosing run holds, on all threads, in whole units. */
+    public static long getChargedBytes() {
+        return CURRENT.get().reservation.getTotalBytes();
     }
 
     /** Charges the enclosing run, if any, with {@code byteCount} bytes that hold {@code valueCount} values. */
@@ -113,20 +124,56 @@ public final class AllocationBudget {
                 SqlState.OUT_OF_MEMORY, "the values of an expression exceed the memory for one query");
     }
 
-    private final class Run {
+    /** What all threads of one run hold. */
+    private final class Reservation {
         private final Supplier<RuntimeException> createFailure;
+
+        // Guarded by this.
+        private long totalBytes;
+        private boolean released;
+
+        Reservation(Supplier<RuntimeException> createFailure) {
+            this.createFailure = createFailure;
+        }
+
+        <T> T runWork(Supplier<T> work) {
+            return ScopedValue.where(CURRENT, new Run(this)).call(work::get);
+        }
+
+        synchronized long getTotalBytes() {
+            return totalBytes;
+        }
+
+        synchronized void addBytes(long addedBytes) {
+            if (released || totalBytes + addedBytes > maxRunBytes || !account.tryAcquireBytes(addedBytes)) {
+                throw createFailure.get();
+            }
+            totalBytes += addedBytes;
+        }
+
+        synchronized void releaseBytes() {
+            released = true;
+            if (totalBytes != 0) {
+                account.addBytes(-totalBytes);
+            }
+        }
+    }
+
+    /** One thread's part of a run. */
+    private final class Run {
+        private final Reservation reservation;
         private long narrowBytes;
         private long wideBytes;
         private long reservedBytes;
         private boolean defersFailure;
 
-        Run(Supplier<RuntimeException> createFailure) {
-            this.createFailure = createFailure;
+        Run(Reservation reservation) {
+            this.reservation = reservation;
         }
 
         void checkValueSize(long sizeBytes) {
             if (sizeBytes > maxValueBytes) {
-                throw createFailure.get();
+                throw reservation.createFailure.get();
             }
         }
 
@@ -135,9 +182,7 @@ public final class AllocationBudget {
             if (addedBytes == 0) {
                 return;
             }
-            if (usedBytes > maxRunBytes || !account.tryAcquireBytes(addedBytes)) {
-                throw createFailure.get();
-            }
+            reservation.addBytes(addedBytes);
             reservedBytes += addedBytes;
         }
     }

@@ -34,6 +34,9 @@ final class BatchValidator {
     /** Compressed rows can fill the tail within one batch, so the refusals are decided again after each such part of its limit. */
     private static final int REFUSAL_STEP_DIVISOR = 16;
 
+    /** Writers upload such rows as files. Only one of an earlier release sends them. */
+    private static final long MAX_COMMIT_ROW_BYTES = 96 << 20;
+
     /**
      * A decided batch.
      *
@@ -183,6 +186,11 @@ final class BatchValidator {
                 case ChangeCheck.Valid _ -> {
                     DatabaseState oldState = state;
                     DatabaseState newState = transition.newState();
+                    long addedBytes = newState.getTailBytes() - oldState.getTailBytes();
+                    if (addedBytes > Math.max(maxTailBytes, MAX_COMMIT_ROW_BYTES)) {
+                        yield nodeTailLimit.createRefusal(
+                                "one commit has %d bytes of inline rows".formatted(addedBytes));
+                    }
                     // A flush is never refused, since it is what frees memory.
                     String reason = newState.getTailBytes() < oldState.getTailBytes()
                                     && pending.changes().getRewritesCount() > 0

@@ -11,6 +11,7 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.RowReader;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
+import io.wharf.table.partial.RowSizes;
 import java.util.List;
 
 /** Reads the outputs of a table scan at chosen positions of a segment. */
@@ -24,6 +25,9 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
 
     /** Returns how many rows of {@code segment} one call of {@link #readRows} should read at most. */
     int computeMaxRowCount(SegmentData segment, List<Symbol> symbols) {
+        if (segment.inheritsAnyColumn(listColumns(symbols))) {
+            return RowSizes.computeMaxRowCount(segment, listColumns(symbols));
+        }
         long rowBytes = 0;
         for (ColumnDefinition column : listColumns(symbols)) {
             rowBytes += switch (segment) {

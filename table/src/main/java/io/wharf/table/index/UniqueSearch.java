@@ -4,6 +4,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
+import io.wharf.table.partial.SliceSizer;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeySpan;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -159,16 +161,25 @@ public record UniqueSearch(
             int startPosition,
             IntPredicate isSelected,
             Consumer<KeyProbes> consumer) {
-        for (int start = startPosition; start < segment.getRowCount(); start += MAX_PROBE_COUNT) {
-            int[] positions = IntStream.range(start, Math.min(segment.getRowCount(), start + MAX_PROBE_COUNT))
-                    .filter(isSelected)
-                    .toArray();
-            if (positions.length > 0) {
-                consumer.accept(KeyProbes.encodeRows(
-                        layout,
-                        RowReader.readPositions(segment.asSegment().data(), layout.getInputColumns(), positions),
-                        row -> segment.getFirstRowId() + positions[row]));
-            }
-        }
+        SliceSizer.forEachSlice(
+                Math.max(0, segment.getRowCount() - startPosition),
+                MAX_PROBE_COUNT,
+                (start, end) -> {
+                    int[] positions = IntStream.range(startPosition + start, startPosition + end)
+                            .filter(isSelected)
+                            .toArray();
+                    return Map.entry(
+                            positions,
+                            RowReader.readPositions(
+                                    segment.asSegment().data(),
+                                    positions.length == 0 ? List.of() : layout.getInputColumns(),
+                                    positions));
+                },
+                rows -> {
+                    if (rows.getKey().length > 0) {
+                        consumer.accept(KeyProbes.encodeRows(
+                                layout, rows.getValue(), row -> segment.getFirstRowId() + rows.getKey()[row]));
+                    }
+                });
     }
 }

@@ -18,6 +18,18 @@ import java.util.function.IntUnaryOperator;
 public final class PartialFileBuilder {
     private record Part(ValueBatch values, ColumnVector baseRowNumbers) {}
 
+    /** Rows with all the values that the file stores for them. */
+    public static final class PreparedRows {
+        private final List<PartialRow> rows;
+        private final ValueBatch values;
+
+        /** Reads the bases of {@code rows}, which are files, if they are partial or have indexed values. It is safe to abandon. */
+        public PreparedRows(TableDefinition table, List<PartialRow> rows) {
+            this.rows = addIndexedValues(table, skipPartialBases(table, rows));
+            values = ValueBatch.convertRows(this.rows, table.columns());
+        }
+    }
+
     private final TableDefinition table;
     private final BaseFiles.Builder bases = new BaseFiles.Builder();
     private final List<Part> parts = new ArrayList<>();
@@ -31,15 +43,14 @@ public final class PartialFileBuilder {
         table.columns().forEach(column -> completeIds.set(column.id()));
     }
 
-    /** Appends {@code rows}, whose bases are files. It reads those that are partial. */
-    public void addRows(List<PartialRow> rows) {
-        List<PartialRow> storedRows = addIndexedValues(skipPartialBases(rows));
-        ValueBatch values = ValueBatch.convertRows(storedRows, table.columns());
+    public void addRows(PreparedRows prepared) {
+        List<PartialRow> storedRows = prepared.rows;
+        ValueBatch values = prepared.values;
         values.columns().forEach(column -> storedIds.set(column.id()));
         storedRows.forEach(row -> row.columns().intersectInto(completeIds));
         Part part = new Part(values, bases.addRows(storedRows));
         parts.add(part);
-        rowCount += rows.size();
+        rowCount += storedRows.size();
         sizeBytes +=
                 values.values().getSizeBytes() + values.bitmaps().getSizeBytes() + part.baseRowNumbers.getSizeBytes();
     }
@@ -72,7 +83,7 @@ public final class PartialFileBuilder {
         return new FileContent(columns, batches, tableBatches, bases.buildRecord());
     }
 
-    private List<PartialRow> skipPartialBases(List<PartialRow> rows) {
+    private static List<PartialRow> skipPartialBases(TableDefinition table, List<PartialRow> rows) {
         Map<StoredFile, IntArrayList> indexesByBase = new LinkedHashMap<>();
         for (int index = 0; index < rows.size(); index++) {
             if (rows.get(index).base().isPartial()) {
@@ -100,7 +111,7 @@ public final class PartialFileBuilder {
     }
 
     /** Only rows that are older than an index or the primary key lack such values. */
-    private List<PartialRow> addIndexedValues(List<PartialRow> rows) {
+    private static List<PartialRow> addIndexedValues(TableDefinition table, List<PartialRow> rows) {
         BitSet missingIds = table.getIndexedColumnIds();
         BitSet presentIds = table.getIndexedColumnIds();
         rows.forEach(row -> row.columns().intersectInto(presentIds));

@@ -11,6 +11,7 @@ import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.cache.FileScan;
 import io.wharf.table.state.StoredFile;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -74,8 +75,14 @@ public record PartialFileCache(DataFileCache storedColumns) implements DataFileC
     @Override
     public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
         return file.inheritsAnyColumn(columns)
-                ? new RowResolver(new PartialFile((StoredFile) file).selectRows(columns, positions), columns)
-                        .readColumns(columns)
+                ? SliceSizer.readAllRows(
+                        columns,
+                        positions.length,
+                        (start, end) -> new RowResolver(
+                                        new PartialFile((StoredFile) file)
+                                                .selectRows(columns, Arrays.copyOfRange(positions, start, end)),
+                                        columns)
+                                .readColumns(columns))
                 : storedColumns.readRows(file, columns, positions);
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.table.partial;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.Ints;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -31,12 +32,18 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
     /** A read of a base row costs as much as this many values that the rows store. */
     private static final int STORED_VALUES_PER_BASE_READ = 16;
 
+    /** The first few rows say little about the later ones. */
+    private static final long MIN_LARGE_COLUMN_BYTES = 1 << 20;
+
     private final PartialRow[] rows;
     private final int rowCount;
     private final long sizeBytes;
 
     /** The ids of the columns that every row stores, or null without rows. */
     private final @Nullable BitSet completeIds;
+
+    /** The ids of the columns that any row stores. */
+    private final BitSet storedIds;
 
     /** The first row of each base. */
     private final PStack<PartialRow> firstRows;
@@ -46,11 +53,15 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
     private final Map<Integer, Integer> largeValueBytesById;
     private final ResolvedColumns resolved;
 
+    /** The last measurement of this prefix, with its columns. */
+    private volatile Map.@Nullable Entry<List<ColumnDefinition>, RowSizes> lastSizes;
+
     public PartialRowList() {
         rows = new PartialRow[0];
         rowCount = 0;
         sizeBytes = 0;
         completeIds = null;
+        storedIds = new BitSet();
         firstRows = ConsPStack.empty();
         referenceCounts = new ConcurrentHashMap<>();
         largeValueBytesById = new ConcurrentHashMap<>();
@@ -72,6 +83,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         } else {
             ids.or(prefix.completeIds);
         }
+        storedIds = addStoredIds(prefix.storedIds, newRows);
         PStack<PartialRow> newFirstRows = prefix.firstRows;
         int position = prefix.rowCount;
         for (PartialRow row : newRows) {
@@ -84,6 +96,26 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         }
         completeIds = ids;
         firstRows = newFirstRows;
+    }
+
+    private static BitSet addStoredIds(BitSet ids, List<PartialRow> rows) {
+        BitSet union = (BitSet) ids.clone();
+        rows.forEach(row -> row.columns().unionInto(union));
+        return union;
+    }
+
+    /** Returns the size of {@code rows} in columnar form, without their variable-length values. It has every stored column for all rows. */
+    public static long computeDenseBytes(List<PartialRow> rows) {
+        return (long) Long.BYTES
+                * rows.size()
+                * addStoredIds(new BitSet(), rows).cardinality();
+    }
+
+    /** Returns {@link #computeDenseBytes} of these rows followed by {@code newRows}. */
+    public long computeDenseBytesWith(List<PartialRow> newRows) {
+        return (long) Long.BYTES
+                * (rowCount + newRows.size())
+                * addStoredIds(storedIds, newRows).cardinality();
     }
 
     private static Map<Integer, Integer> listLargeValueBytes(SegmentData base) {
@@ -126,6 +158,13 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         return Math.max(
                 largeValueBytesById.getOrDefault(column.id(), 0),
                 Strings.nullToEmpty(column.missingValueText()).length());
+    }
+
+    /** Corrects {@link #estimateLargeValueBytes}, given that the values of {@code column} have at least {@code sizeBytes}. */
+    void recordColumnBytes(ColumnDefinition column, long sizeBytes) {
+        if (sizeBytes / rowCount >= StoredFile.MIN_LARGE_VALUE_BYTES && sizeBytes > MIN_LARGE_COLUMN_BYTES) {
+            largeValueBytesById.merge(column.id(), Ints.saturatedCast(Math.ceilDiv(sizeBytes, rowCount)), Math::max);
+        }
     }
 
     /** Returns the committed tail chunks that uncommitted rows keep in the heap as their bases. */
@@ -173,6 +212,22 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         return resolved.resolveColumn(column, this);
     }
 
+    @Nullable
+    RowSizes findSizes(List<ColumnDefinition> columns) {
+        Map.Entry<List<ColumnDefinition>, RowSizes> last = lastSizes;
+        return last != null && last.getKey().equals(columns) ? last.getValue() : null;
+    }
+
+    void recordSizes(List<ColumnDefinition> columns, RowSizes sizes) {
+        lastSizes = Map.entry(columns, sizes);
+    }
+
+    /** Returns whether {@link #getColumn} is now cheap for all of {@code columns}, which it is not for large values. */
+    boolean tryResolveColumns(List<ColumnDefinition> columns) {
+        long maxColumnBytes = PartialRowStream.MAX_BATCH_BYTES / columns.size();
+        return resolved.tryResolveColumns(columns, this, maxColumnBytes) != null;
+    }
+
     /** Returns {@code columns} at {@code positions}, in any order. It resolves a whole column only once such reads recur. */
     public RowBatch readPositions(List<ColumnDefinition> columns, int[] positions) {
         BitSet resolvedIndexes = new BitSet();
@@ -188,13 +243,15 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
                             : isResolved(column));
             (resolvedIndexes.get(index) ? resolvedColumns : gatheredColumns).add(column);
         }
-        Iterator<ColumnVector> wholeVectors =
-                resolved.resolveColumns(resolvedColumns, this).iterator();
+        List<ColumnVector> wholeColumns = resolved.tryResolveColumns(
+                resolvedColumns, this, (long) StoredFile.MIN_LARGE_VALUE_BYTES * rowCount + MIN_LARGE_COLUMN_BYTES);
+        if (wholeColumns == null) {
+            return gatherRows(columns, positions);
+        }
+        Iterator<ColumnVector> wholeVectors = wholeColumns.iterator();
         Iterator<ColumnVector> gatheredVectors = gatheredColumns.isEmpty()
                 ? Collections.emptyIterator()
-                : RowResolver.readRows(selectRows(Arrays.stream(positions)), gatheredColumns)
-                        .columns()
-                        .iterator();
+                : gatherRows(gatheredColumns, positions).columns().iterator();
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (int index = 0; index < columns.size(); index++) {
             vectors.add(
@@ -203,6 +260,13 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
                             : gatheredVectors.next());
         }
         return new RowBatch(vectors, positions.length);
+    }
+
+    private RowBatch gatherRows(List<ColumnDefinition> columns, int[] positions) {
+        return SliceSizer.readAllRows(
+                columns,
+                positions.length,
+                (start, end) -> RowResolver.readRows(selectRows(Arrays.stream(positions, start, end)), columns));
     }
 
     /** Returns the cost of gathering {@code column} at {@code positions}, in reads of base rows. */

@@ -33,6 +33,9 @@ final class ResolvedColumns {
 
         volatile ColumnVector values;
 
+        /** Guarded by {@link #lock}. */
+        long sizeBytes;
+
         /** The rows that were read singly since {@link #values} was last extended. */
         final AtomicLong gatheredRowCount = new AtomicLong();
 
@@ -76,8 +79,12 @@ final class ResolvedColumns {
         return missingCount <= 0 || 2 * prefix.gatheredRowCount.addAndGet(readRowCount.getAsInt()) >= missingCount;
     }
 
-    /** Returns {@code columns} of {@code rows}. The columns that lack the same rows share one read of each base. */
-    List<ColumnVector> resolveColumns(List<ColumnDefinition> columns, PartialRowList rows) {
+    /**
+     * Returns {@code columns} of {@code rows}, or null if one of them exceeds {@code maxColumnBytes}. The columns that lack the same rows share
+     * one read of each base.
+     */
+    @Nullable
+    List<ColumnVector> tryResolveColumns(List<ColumnDefinition> columns, PartialRowList rows, long maxColumnBytes) {
         List<Prefix> selected = columns.stream().map(this::getPrefix).toList();
         // The order of the ids prevents a deadlock.
         Map<ColumnDefinition, Prefix> missing = new TreeMap<>(Comparator.comparingInt(ColumnDefinition::id));
@@ -92,9 +99,12 @@ final class ResolvedColumns {
                     .filter(entry -> entry.getValue().values.size() < rows.size())
                     .collect(Collectors.groupingBy(
                             entry -> entry.getValue().values.size()))
-                    .forEach((start, entries) -> extendPrefixes(entries, rows, start));
+                    .forEach((start, entries) -> extendPrefixes(entries, rows, start, maxColumnBytes));
         } finally {
             missing.values().forEach(prefix -> prefix.lock.unlock());
+        }
+        if (selected.stream().anyMatch(prefix -> prefix.values.size() < rows.size())) {
+            return null;
         }
         return selected.stream()
                 .map(prefix -> prefix.values.getPrefix(rows.size()))
@@ -103,23 +113,52 @@ final class ResolvedColumns {
 
     ColumnVector resolveColumn(ColumnDefinition column, PartialRowList rows) {
         ColumnVector values = getPrefix(column).values;
-        return values.size() >= rows.size()
-                ? values.getPrefix(rows.size())
-                : resolveColumns(List.of(column), rows).getFirst();
+        if (values.size() >= rows.size()) {
+            return values.getPrefix(rows.size());
+        }
+        List<ColumnVector> vectors = tryResolveColumns(List.of(column), rows, SliceSizer.MAX_RESULT_BYTES);
+        if (vectors == null) {
+            throw SliceSizer.createResultError(rows.size());
+        }
+        return vectors.getFirst();
     }
 
-    private void extendPrefixes(List<Map.Entry<ColumnDefinition, Prefix>> entries, PartialRowList rows, int start) {
-        RowBatch suffix = RowResolver.readRows(
-                rows.subList(start, rows.size()),
-                entries.stream().map(Map.Entry::getKey).toList());
+    private void extendPrefixes(
+            List<Map.Entry<ColumnDefinition, Prefix>> entries, PartialRowList rows, int start, long maxColumnBytes) {
+        List<ColumnDefinition> columns = entries.stream().map(Map.Entry::getKey).toList();
+        var _ = SliceSizer.acceptsAllSlices(
+                rows.size() - start,
+                rows.size() - start,
+                (first, end) -> RowResolver.readRows(rows.subList(start + first, start + end), columns),
+                suffix -> tryAppendValues(entries, rows, suffix, maxColumnBytes));
+    }
+
+    private boolean tryAppendValues(
+            List<Map.Entry<ColumnDefinition, Prefix>> entries,
+            PartialRowList rows,
+            RowBatch suffix,
+            long maxColumnBytes) {
         for (int index = 0; index < entries.size(); index++) {
+            ColumnDefinition column = entries.get(index).getKey();
             Prefix prefix = entries.get(index).getValue();
+            long sizeBytes = prefix.sizeBytes + suffix.getColumn(index).getSizeBytes();
+            if (RowSizes.hasVariableLength(column)) {
+                rows.recordColumnBytes(column, sizeBytes);
+            }
+            boolean isLarge = rows.estimateLargeValueBytes(column) >= StoredFile.MIN_LARGE_VALUE_BYTES;
+            if (isLarge) {
+                retainedPrefixes.remove(prefix);
+            }
+            if (sizeBytes > maxColumnBytes) {
+                return false;
+            }
             prefix.appendValues(suffix.getColumn(index));
-            if (retainedPrefixes.size() + entries.size() - index <= MAX_RETAINED_COLUMN_COUNT
-                    && rows.estimateLargeValueBytes(entries.get(index).getKey()) < StoredFile.MIN_LARGE_VALUE_BYTES) {
+            prefix.sizeBytes = sizeBytes;
+            if (!isLarge && retainedPrefixes.size() + entries.size() - index <= MAX_RETAINED_COLUMN_COUNT) {
                 retainedPrefixes.add(prefix);
             }
         }
+        return true;
     }
 
     private @Nullable Prefix findPrefix(ColumnKey key) {

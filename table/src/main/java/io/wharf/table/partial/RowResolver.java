@@ -1,5 +1,6 @@
 package io.wharf.table.partial;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.ColumnDefinition;
@@ -29,7 +30,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads columns of partial rows: the values that they store, and the others from their bases, with one read for each base. */
+/**
+ * Reads columns of partial rows: the values that they store, and the others from their bases, with one read for each base. Nothing bounds
+ * the inherited values, so callers read them in the slices of a {@link SliceSizer}.
+ */
 public final class RowResolver {
     private static final int MAX_HELPER_COUNT = 15;
     private static final int STEPS_PER_PAGE = 4096;
@@ -185,7 +189,8 @@ public final class RowResolver {
         TableStorage storage = findStorage();
         if (storage != null) {
             for (int count = 0; count < Math.min(MAX_HELPER_COUNT, reads.size() - 1); count++) {
-                var _ = storage.getIndexReaders().submitTask(Cancellation.propagateCancellation(work));
+                var _ = storage.getIndexReaders()
+                        .submitTask(Cancellation.propagateCancellation(AllocationBudget.propagateRun(work)));
             }
         }
         var _ = work.get();

@@ -4,12 +4,15 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.ColumnLists;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
+import io.wharf.table.SegmentData;
 import io.wharf.table.partial.PartialRowStream.Slice;
 import io.wharf.table.state.PagedMask;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,7 @@ public final class SegmentWindows implements AutoCloseable {
 
     private @Nullable RowStream stream;
 
-    /** The last batch of {@link #stream}, which has the slice at {@link #sliceIndex}. */
+    /** The last rows of {@link #stream}, which are the slice at {@link #sliceIndex}. */
     private @Nullable RowBatch rows;
 
     private int sliceIndex;
@@ -33,10 +36,15 @@ public final class SegmentWindows implements AutoCloseable {
     public SegmentWindows(List<Segment> tableSegments, List<ColumnDefinition> columns) {
         this.columns = columns;
         segments = new ArrayList<>(tableSegments.size());
+        IdentityHashMap<SegmentData, RowSizes> sizesBySegment = RowSizes.measureSegments(
+                tableSegments.stream()
+                        .map(Segment::data)
+                        .filter(data -> data.inheritsAnyColumn(columns))
+                        .toList(),
+                columns);
         for (Segment segment : tableSegments) {
-            List<Slice> ownSlices = segment.data().inheritsAnyColumn(columns)
-                    ? PartialRowStream.listSlices(segment.data(), columns)
-                    : List.of();
+            RowSizes sizes = sizesBySegment.get(segment.data());
+            List<Slice> ownSlices = sizes == null ? List.of() : sizes.listSlices(segment.data());
             // A chunk keeps the columns that it resolves.
             if (ownSlices.size() <= (segment.data() instanceof MemoryRows ? 1 : 0)) {
                 segments.add(segment);
@@ -67,7 +75,13 @@ public final class SegmentWindows implements AutoCloseable {
         // After a failure, the next read opens another stream.
         rows = null;
         sliceIndex = index;
-        rows = Objects.requireNonNull(stream.readBatch());
+        List<RowBatch> batches = new ArrayList<>();
+        for (int rowCount = 0;
+                rowCount < slices.get(index).rowCount();
+                rowCount += batches.getLast().rowCount()) {
+            batches.add(Objects.requireNonNull(stream.readBatch()));
+        }
+        rows = RowBatch.concatenate(ColumnLists.listColumnTypes(columns), batches);
         return rows;
     }
 

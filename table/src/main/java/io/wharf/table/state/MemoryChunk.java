@@ -19,6 +19,7 @@ import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.PartialRowStream;
 import io.wharf.table.partial.RowResolver;
+import io.wharf.table.partial.RowSizes;
 import io.wharf.table.proto.ObjectReference;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -39,6 +40,9 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     // All running nodes seal a chunk after the same commit. The replay of a log does not depend on these limits.
     private static final int SEALING_ROW_COUNT = 60_000;
     private static final long SEALING_SIZE_BYTES = 16L << 20;
+
+    /** Bounds the columnar form of partial rows, in which checkpoints hold them. */
+    private static final long MAX_DENSE_BYTES = 32L << 20;
 
     /** Leaves room for the commit that seals a chunk. */
     private static final int FULL_CAPACITY = 65_000;
@@ -137,6 +141,16 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
         return createChunk(
                         this, firstRowId, columns, keyIndex.getKeyColumns(), LazyRows.wrapRows(decodeColumns(columns)))
                 .appendToBuffer(newRows, null);
+    }
+
+    /** Returns whether {@code newRows} store so many other columns that they need a new chunk. */
+    boolean becomesTooSparse(List<PartialRow> newRows) {
+        return partialRows != null && partialRows.computeDenseBytesWith(newRows) > MAX_DENSE_BYTES;
+    }
+
+    /** Returns the heap that encoding the chunk takes beyond {@link #getSizeBytes}. */
+    long computeDenseBytes() {
+        return partialRows == null ? 0 : partialRows.computeDenseBytesWith(List.of());
     }
 
     /** Like {@link #appendRows}. The result is partial even if this chunk is not. */
@@ -284,6 +298,11 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
         return gatherRows(columns, positions, column -> getVector(column, false));
     }
 
+    /** Returns the size of one value of a variable-length column that this chunk stores. It is never refused. */
+    public long measureValue(ColumnDefinition column, int position) {
+        return RowSizes.measureValue(getVector(column, false), position);
+    }
+
     private RowBatch gatherRows(
             List<ColumnDefinition> columns, int[] positions, Function<ColumnDefinition, ColumnVector> columnReader) {
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
@@ -396,7 +415,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public RowStream readColumns(List<ColumnDefinition> columns) {
-        if (inheritsAnyColumn(columns)) {
+        if (inheritsAnyColumn(columns) || (isPartial() && !columns.isEmpty() && sizeBytes > 2 * SEALING_SIZE_BYTES)) {
             return new PartialRowStream(this, columns);
         }
         List<ColumnDefinition> storedColumns =
@@ -411,6 +430,12 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
             // Applying a commit must read no data file.
             newIndex.setReloader(() -> buildKeyIndex(keyColumns));
             return new MemoryChunk(buffer, partialRows, newIndex, KeyRange.FULL, firstRowId, rowCount, sizeBytes, true);
+        }
+        if (isSpilled() && !keyColumns.isEmpty()) {
+            // The keys of all spilled chunks need not fit in the heap.
+            newIndex.setReloader(() -> buildKeyIndex(keyColumns));
+            KeyRange range = KeyBatch.encodeKeys(decodeColumns(keyColumns)).computeRange();
+            return new MemoryChunk(buffer, null, newIndex, range, firstRowId, rowCount, sizeBytes, true);
         }
         KeyRange newRange = appendKeys(newIndex, decodeColumns(keyColumns));
         return new MemoryChunk(buffer, partialRows, newIndex, newRange, firstRowId, rowCount, sizeBytes, true);

@@ -94,7 +94,9 @@ record TableChunks(TableState table, List<Chunk> chunks) {
 
     private static long measureSegments(List<TableSegment> segments) {
         return segments.stream()
-                .mapToLong(segment -> segment.getMemoryBytes() + segment.getMetadataBytes())
+                .mapToLong(segment -> segment.getMemoryBytes()
+                        + segment.getMetadataBytes()
+                        + (segment.getRows() instanceof MemoryChunk chunk ? chunk.computeDenseBytes() : 0))
                 .sum();
     }
 

@@ -304,6 +304,9 @@ public final class TableState implements TableSnapshot {
     private TableState appendPartialRows(RowIdSpace space, List<PartialRow> rows, long sizeBytes) {
         TableSegment last = findLastChunk(space);
         MemoryChunk chunk = last == null ? null : (MemoryChunk) last.getRows();
+        if (space != RowIdSpace.STAGED && chunk != null && !chunk.isSealed() && chunk.becomesTooSparse(rows)) {
+            return sealChunk(space).appendPartialRows(space, rows, sizeBytes);
+        }
         TableSegment appended = last != null && chunk != null && !chunk.isSealed()
                 ? last.withRows(chunk.appendPartialRows(rows, sizeBytes))
                 : new TableSegment(

@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
@@ -27,6 +26,7 @@ import io.wharf.table.partial.PartialFile;
 import io.wharf.table.partial.PartialFileBuilder;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.RowResolver;
+import io.wharf.table.partial.SliceSizer;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
@@ -53,7 +53,7 @@ final class DataFileWriter implements AutoCloseable {
     /** Beyond any inline limit. Partial rows of this size are converted to the smaller columnar form. */
     private static final long MAX_PARTIAL_ROW_BYTES = 8L << 20;
 
-    private static final int COMPLETED_BATCH_ROW_COUNT = 1024;
+    static final int COMPLETED_BATCH_ROW_COUNT = 1024;
 
     private final UploadScope scope;
     private final TableStorage storage;
@@ -148,8 +148,12 @@ final class DataFileWriter implements AutoCloseable {
         if (rows.stream().noneMatch(isCompleted)) {
             return rows;
         }
-        Lists.partition(rows.stream().filter(isCompleted).toList(), COMPLETED_BATCH_ROW_COUNT)
-                .forEach(batch -> appendRows(RowResolver.readRows(batch, table.columns())));
+        List<PartialRow> completedRows = rows.stream().filter(isCompleted).toList();
+        SliceSizer.forEachSlice(
+                completedRows.size(),
+                COMPLETED_BATCH_ROW_COUNT,
+                (start, end) -> RowResolver.readRows(completedRows.subList(start, end), table.columns()),
+                this::appendRows);
         return rows.stream().filter(isCompleted.negate()).toList();
     }
 
@@ -162,17 +166,19 @@ final class DataFileWriter implements AutoCloseable {
             appendStream(segment.readLiveRows(table.columns()));
             return;
         }
-        for (int start = 0; start < segment.getRowCount(); start += ParquetWriter.PAGE_ROW_COUNT) {
-            IntStream positions = segment.streamLivePositions(
-                    start, Math.min(segment.getRowCount(), start + ParquetWriter.PAGE_ROW_COUNT));
-            appendPartialRows(
-                    switch (segment.getRows()) {
+        SliceSizer.forEachSlice(
+                segment.getRowCount(),
+                ParquetWriter.PAGE_ROW_COUNT,
+                (start, end) -> {
+                    IntStream positions = segment.streamLivePositions(start, end);
+                    return switch (segment.getRows()) {
                         case StoredFile file ->
                             new PartialFile(file).readPartialRows(table.columns(), positions.toArray());
                         case MemoryChunk chunk ->
                             Objects.requireNonNull(chunk.findPartialRows()).selectRows(positions);
-                    });
-        }
+                    };
+                },
+                this::appendPartialRows);
     }
 
     /** Makes the buffered rows independent of tail chunks. */
@@ -192,9 +198,14 @@ final class DataFileWriter implements AutoCloseable {
 
     private void convertPartialRows() {
         List<PartialRow> rows = takeRowsWithFileBases();
-        if (rows.isEmpty()) {
-            return;
-        }
+        SliceSizer.forEachSlice(
+                rows.size(),
+                rows.size(),
+                (start, end) -> new PartialFileBuilder.PreparedRows(table, rows.subList(start, end)),
+                this::appendPreparedRows);
+    }
+
+    private void appendPreparedRows(PartialFileBuilder.PreparedRows rows) {
         PartialFileBuilder file = Objects.requireNonNullElseGet(partialFile, () -> new PartialFileBuilder(table));
         partialFile = file;
         long oldBytes = file.getSizeBytes();

@@ -171,6 +171,11 @@ record StagedTable(
         return hasEffect ? Optional.of(write.build()) : Optional.empty();
     }
 
+    /** The owner does not check the keys of partial rows. After DDL, they may differ from those of the replaced rows. */
+    static boolean keepsDefinition(@Nullable TableState committed, TableState view) {
+        return committed != null && TableDifference.getLineage(committed).equals(TableDifference.getLineage(view));
+    }
+
     private void encodeChunk(
             @Nullable TableState committed, TableState view, TableSegment chunk, TableWrite.Builder write) {
         TableDefinition table = view.getDefinition();
@@ -179,10 +184,7 @@ record StagedTable(
             encodeInlineRows(committed, view, chunk.loadLiveRows(table.columns(), 0), 0, write);
             return;
         }
-        // The owner does not check the keys of partial rows. After DDL, they may differ from those of the replaced
-        // rows.
-        boolean keepsDefinition =
-                committed != null && TableDifference.getLineage(committed).equals(TableDifference.getLineage(view));
+        boolean keepsDefinition = keepsDefinition(committed, view);
         List<PartialRow> partialRows = new ArrayList<>();
         List<PartialRow> completedRows = new ArrayList<>();
         for (PartialRow row : rows.selectRows(chunk.streamLivePositions(0, rows.size()))) {

@@ -256,6 +256,14 @@ public final class TableWriter implements AutoCloseable {
         return deleting.withWrite(table, RowIdSet.EMPTY);
     }
 
+    /** Returns the workspace with files of complete rows in place of its {@code chunk}. Call it instead of any other method. */
+    Workspace finishWithUploadedChunk(TableSegment chunk) {
+        fileWriter.appendLiveRows(chunk, false);
+        return workspace
+                .withMovedChunk(original.getDefinition().id(), chunk)
+                .withWrite(stageFiles(original.withTree(original.getTree().removeSegment(chunk))), RowIdSet.EMPTY);
+    }
+
     /** Ends the current file, so that later rows go to the next one. */
     public void endFile() {
         fileWriter.endFile();

@@ -479,6 +479,10 @@ public final class Workspace {
                 scope, base, view.withTable(table), schemaChanges, stagedTables.plus(tableId, staged), readTableIds);
     }
 
+    Set<Long> listStagedTableIds() {
+        return stagedTables.keySet();
+    }
+
     StagedTable getStagedTable(long tableId) {
         return stagedTables.getOrDefault(tableId, StagedTable.UNCHANGED);
     }
