@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the order of a sorted subquery or a set-returning function to the order-sensitive node that reads it, as in
+ * Gives the order of a sorted subquery or window, or of a set-returning function to the order-sensitive node that reads it, as in
  * {@code row_number() OVER ()} or {@code array_agg(v)}. DuckDB loses that order between threads, and drops it in a
  * correlated subquery.
  */
@@ -39,6 +39,7 @@ final class InputOrder {
         return switch (plan) {
             case Plan.Sort sort -> new Plan.Sort(sort, sort.keys());
             case Plan.DistinctOn _ -> null;
+            case Plan.Window window -> findWindowOrder(window);
             case Plan.With with -> mapOrder(with.input(), order -> new Plan.With(with.tables(), order.input()));
             case Plan.PassThrough node -> mapOrder(node.input(), order -> Plans.mapInputs(node, _ -> order.input()));
             case Plan.Project project ->
@@ -56,6 +57,17 @@ final class InputOrder {
             case Plan.Join join when join.lateral() -> findLateralOrder(join);
             default -> null;
         };
+    }
+
+    /** PostgreSQL returns the rows of one unpartitioned window in its order. */
+    private static Plan.@Nullable Sort findWindowOrder(Plan.Window window) {
+        List<SortKey> keys = window.calls().isEmpty() ? List.of() : window.calls().getFirst().orderBy();
+        return !keys.isEmpty()
+                        && window.calls().stream()
+                                .allMatch(call ->
+                                        call.partitionBy().isEmpty() && call.orderBy().equals(keys))
+                ? new Plan.Sort(window, keys)
+                : null;
     }
 
     private Plan.Sort orderByOrdinality(Plan.TableFunction function) {

@@ -18,11 +18,7 @@ class ResultOrderTest {
 
     @Test
     void onlyAnUnorderedJoinOrFilterMayChangeRowOrder(@TempDir Path directory) {
-        GeneralExecutorSettings.LaneSettings lane =
-                new GeneralExecutorSettings.LaneSettings(4, 1 << 28, false, 1, 1, DelayLimits.createBatch(1));
-        try (TestDatabase database = new TestDatabase(
-                directory,
-                _ -> new GeneralExecutorSettings(directory, lane, lane, 1000, Duration.ofMillis(50), Duration.ZERO))) {
+        try (TestDatabase database = createDatabase(directory)) {
             long[] expected = LongStream.rangeClosed(1, ROW_COUNT).toArray();
             assertThat(readValues(database, JOIN).sorted().toArray()).isEqualTo(expected);
             assertThat(readValues(database, "SELECT a / 10 FROM generate_series(1, 3000000) a WHERE a % 10 = 0")
@@ -34,6 +30,28 @@ class ResultOrderTest {
                             .toArray())
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aggregateReadsTheRowsOfASortedWindowInOrder(@TempDir Path directory) {
+        try (TestDatabase database = createDatabase(directory)) {
+            String expected = database.runQuery(
+                    "SELECT md5(string_agg(n::text, ',' ORDER BY n)) FROM generate_series(1, 1000000) n");
+            for (int round = 0; round < 3; round++) {
+                assertThat(database.runQuery("""
+                        SELECT md5(string_agg(n::text, ','))
+                        FROM (SELECT rank() OVER (ORDER BY a * 7919 % 100003, a) AS n FROM generate_series(1::bigint, 1000000) a) s"""))
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    private static TestDatabase createDatabase(Path directory) {
+        GeneralExecutorSettings.LaneSettings lane =
+                new GeneralExecutorSettings.LaneSettings(4, 1 << 28, false, 1, 1, DelayLimits.createBatch(1));
+        return new TestDatabase(
+                directory,
+                _ -> new GeneralExecutorSettings(directory, lane, lane, 1000, Duration.ofMillis(50), Duration.ZERO));
     }
 
     private static LongStream readValues(TestDatabase database, String sql) {
