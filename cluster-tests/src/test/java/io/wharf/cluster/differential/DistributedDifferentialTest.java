@@ -21,8 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DistributedDifferentialTest {
     private static final String NODE = "ingest-0";
     private static final String SCRIPTS =
-            "queries,subquery_shapes,subquery_comparisons,shared_subqueries,late_projections";
-    private static final int GENERATED_STATEMENT_COUNT = 30;
+            "queries,analytics,subquery_shapes,subquery_comparisons,shared_subqueries,late_projections,quotients";
+    private static final int GENERATED_STATEMENT_COUNT = 60;
 
     private static TestCluster cluster;
     private static PostgresServer postgres;

@@ -132,14 +132,15 @@ class QueryKnownIssuesTest {
                 SELECT count(*) FROM generate_series(1, 1000000) a JOIN generate_series(1, 1000000) b ON a = b + 2 - 1 OR a = b - 1""")).isEqualTo("1999998");
     }
 
+    /** A comparison of each row with each item would take 200 billion steps. */
     @Test
     void searchesLongListAfterOrAboveOuterJoin() throws SQLException {
-        String items = IntStream.rangeClosed(1, 10_000)
+        String items = IntStream.rangeClosed(1, 100_000)
                 .mapToObj(index -> "'key" + index + "'")
                 .collect(Collectors.joining(", "));
         assertThat(queryValue("""
-                SELECT count(*) FROM generate_series(0, 20000000) a LEFT JOIN generate_series(0, 1) b ON a = b
-                WHERE b = 0 OR 'key' || a IN (%s)""".formatted(items))).isEqualTo("10001");
+                SELECT count(*) FROM generate_series(0, 2000000) a LEFT JOIN generate_series(0, 1) b ON a = b
+                WHERE b = 0 OR 'key' || a IN (%s)""".formatted(items))).isEqualTo("100001");
     }
 
     @Test
