@@ -6,7 +6,7 @@ public enum FormatFeature {
     LOCKS(2, "a lock or an exported snapshot"),
     FOREIGN_KEYS(3, "a foreign key"),
     USER_OBJECTS(3, "an enum, domain, function, generated column, materialized view or partitioned table"),
-    LOCK_FENCE(3, "fencing the locks of an evicted node"),
+    LOCK_FENCE(3, "an advisory lock or LOCK TABLE"),
     SEQUENCES(2, "a change of a sequence"),
     OBJECT_COMMENTS(2, "a comment on a schema, an index or a constraint"),
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),

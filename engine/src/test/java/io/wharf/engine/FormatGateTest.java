@@ -1,9 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import io.wharf.catalog.NodeRecord;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
 import io.wharf.engine.admission.SessionMemory;
@@ -56,7 +54,7 @@ class FormatGateTest {
     }
 
     @Test
-    void keepsTheLockOfAnEvictedNodeWithoutAFence(@TempDir Path directory) {
+    void refusesLocksWithoutTheirFence(@TempDir Path directory) {
         try (TestCluster cluster = new TestCluster(
                 directory,
                 WriteLimits.createDefault(),
@@ -65,17 +63,9 @@ class FormatGateTest {
                 true,
                 FormatFeature.LOCKS.getFormatVersion())) {
             cluster.createDatabase("gated");
-            try (TestSession local = new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of());
-                    TestSession remote =
-                            new TestSession(cluster.getEngine(1), TestCluster.ADMIN_NAME, "gated", Map.of())) {
-                remote.execute("SELECT pg_advisory_lock(1)");
-                NodeRecord owner = cluster.getCommitService(0).getNode();
-                NodeRecord holder = cluster.getCommitService(1).getNode();
-                cluster.getCatalog().updateTopology(topology -> topology.evictNode(holder, owner));
-                await().until(() -> !cluster.getCommitService(0).getTopology().isUp(holder));
-
+            try (TestSession local = new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of())) {
                 local.expectError("SELECT pg_advisory_lock(1)", "55000");
-                local.execute("SELECT pg_advisory_lock(2)");
+                local.execute("BEGIN; SELECT pg_export_snapshot(); COMMIT");
 
                 cluster.getCatalog()
                         .updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));

@@ -192,10 +192,6 @@ final class TestCluster implements AutoCloseable {
         commitServices.getFirst().createDatabase(name);
     }
 
-    CommitService getCommitService(int nodeIndex) {
-        return commitServices.get(nodeIndex);
-    }
-
     @Override
     public void close() {
         try {

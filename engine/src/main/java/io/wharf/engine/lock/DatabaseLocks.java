@@ -63,6 +63,9 @@ final class DatabaseLocks {
      * throws 40P01. The caller ends such a wait with {@link #removeEntries}.
      */
     boolean tryAcquire(LockTable.Holder holder, LockRequest request, boolean waits) {
+        if (request.target() != LockRequest.Target.SNAPSHOT) {
+            commits.requireFeature(FormatFeature.LOCK_FENCE);
+        }
         Entry granted = new Entry(holder, request, true);
         Entry awaited = new Entry(holder, request, false);
         Observation observation = lastObservation;
@@ -74,7 +77,8 @@ final class DatabaseLocks {
         updateLock.lock();
         try {
             Set<Entry> stored = updateTable(storedTable -> {
-                LockTable table = new LockTable(removeEvictedEntries(storedTable, awaited), storedTable.repairId());
+                LockTable table =
+                        new LockTable(removeEvictedEntries(storedTable.entries(), request), storedTable.repairId());
                 if (table.listBlockers(awaited).isEmpty()) {
                     return addEntry(Sets.difference(table.entries(), Set.of(awaited)), granted);
                 } else if (waits && table.causesDeadlock(awaited)) {
@@ -168,22 +172,14 @@ final class DatabaseLocks {
         }
     }
 
-    /**
-     * The locks of a node that is down, and abandoned ones, stay granted until an owner has committed the {@link LockFence}. Throws 55000
-     * if one of them blocks {@code awaited}, and the cluster format has no fence.
-     */
-    private Set<Entry> removeEvictedEntries(LockTable table, Entry awaited) {
-        Set<Entry> entries = table.entries();
+    /** The locks of a node that is down, and abandoned ones, stay granted until an owner has committed the {@link LockFence}. */
+    private Set<Entry> removeEvictedEntries(Set<Entry> entries, LockRequest request) {
         Set<Entry> liveEntries = selectLiveEntries(entries);
-        Set<Entry> evictedEntries = Sets.difference(entries, liveEntries);
-        if (evictedEntries.stream().anyMatch(Entry::granted)) {
-            if (!commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.LOCK_FENCE)
-                    && new LockTable(evictedEntries, table.repairId())
-                            .listBlockers(awaited)
-                            .isEmpty()) {
+        if (Sets.difference(entries, liveEntries).stream().anyMatch(Entry::granted)) {
+            // An exported snapshot is no lock, so it neither waits for the fence nor needs its format.
+            if (request.target() == LockRequest.Target.SNAPSHOT) {
                 return entries;
             }
-            commits.requireFeature(FormatFeature.LOCK_FENCE);
             try {
                 LockFence.replaceToken(database);
             } catch (WharfException _) {

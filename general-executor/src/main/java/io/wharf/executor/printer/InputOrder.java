@@ -61,11 +61,12 @@ final class InputOrder {
 
     /** PostgreSQL returns the rows of one unpartitioned window in its order. */
     private static Plan.@Nullable Sort findWindowOrder(Plan.Window window) {
-        List<SortKey> keys = window.calls().isEmpty() ? List.of() : window.calls().getFirst().orderBy();
+        List<SortKey> keys =
+                window.calls().isEmpty() ? List.of() : window.calls().getFirst().orderBy();
         return !keys.isEmpty()
                         && window.calls().stream()
-                                .allMatch(call ->
-                                        call.partitionBy().isEmpty() && call.orderBy().equals(keys))
+                                .allMatch(call -> call.partitionBy().isEmpty()
+                                        && call.orderBy().equals(keys))
                 ? new Plan.Sort(window, keys)
                 : null;
     }

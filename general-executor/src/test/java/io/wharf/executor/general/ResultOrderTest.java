@@ -40,8 +40,7 @@ class ResultOrderTest {
             for (int round = 0; round < 3; round++) {
                 assertThat(database.runQuery("""
                         SELECT md5(string_agg(n::text, ','))
-                        FROM (SELECT rank() OVER (ORDER BY a * 7919 % 100003, a) AS n FROM generate_series(1::bigint, 1000000) a) s"""))
-                        .isEqualTo(expected);
+                        FROM (SELECT rank() OVER (ORDER BY a * 7919 % 100003, a) AS n FROM generate_series(1::bigint, 1000000) a) s""")).isEqualTo(expected);
             }
         }
     }
