@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -137,5 +138,31 @@ class LockTest extends AccessTestBase {
     private void awaitWaiterCount(String expectedCount) {
         await().until(() -> first.queryValue("SELECT count(*) FROM pg_locks WHERE NOT granted")
                 .equals(expectedCount));
+    }
+
+    @Test
+    void waiterLocksTheTableThatHasTheNameAfterItsWait() throws Exception {
+        local.execute("CREATE TABLE copies (LIKE accounts)");
+        local.execute("BEGIN; LOCK TABLE accounts");
+        TestSession observer = openSession(0);
+        runConcurrently(2, index -> {
+            if (index == 0) {
+                remote.execute("BEGIN; LOCK TABLE accounts");
+                return;
+            }
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !observer.query("SELECT 1 FROM pg_locks WHERE NOT granted")
+                            .isEmpty());
+            local.execute("ALTER TABLE accounts RENAME TO old_accounts; ALTER TABLE copies RENAME TO accounts; COMMIT");
+        });
+        local.expectError("BEGIN; LOCK TABLE accounts NOWAIT", "55P03");
+    }
+
+    @Test
+    void commitFailsIfTheTableThatAFixedSnapshotLockedWasReplaced() {
+        local.execute("CREATE TABLE copies (LIKE accounts); CREATE TABLE notes (id int)");
+        remote.execute("BEGIN; TABLE notes");
+        local.execute("ALTER TABLE accounts RENAME TO old_accounts; ALTER TABLE copies RENAME TO accounts");
+        remote.expectError("LOCK TABLE accounts; INSERT INTO notes VALUES (1); COMMIT", "40001");
     }
 }

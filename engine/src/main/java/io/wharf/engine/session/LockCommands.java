@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,25 +66,30 @@ final class LockCommands {
         session.transactions.requireBlock("LOCK TABLE");
         Transaction transaction = session.transactions.getTransaction();
         Set<RelationDefinition> relations = resolveRelations(command, transaction);
+        Set<Long> lockedIds = new HashSet<>();
         // Like the reads that it stands for, ACCESS SHARE relies on the snapshot and blocks nothing.
-        if (command.mode() != LockMode.ACCESS_SHARE) {
+        while (command.mode() != LockMode.ACCESS_SHARE
+                && !relations.stream().map(RelationDefinition::id).allMatch(lockedIds::contains)) {
             for (RelationDefinition relation : relations) {
-                if (!acquireLock(
-                        new LockRequest(LockRequest.Target.RELATION, relation.id(), command.mode()),
-                        true,
-                        command.waits())) {
+                if (lockedIds.add(relation.id())
+                        && !acquireLock(
+                                new LockRequest(LockRequest.Target.RELATION, relation.id(), command.mode()),
+                                true,
+                                command.waits())) {
                     throw new WharfException(
                             SqlState.LOCK_NOT_AVAILABLE,
                             "could not obtain lock on relation \"%s\"".formatted(relation.name()));
                 }
             }
+            // An earlier holder may have given a name to another table, or added a partition.
+            relations = resolveRelations(command, transaction);
         }
         transaction.guardRelations(
                 relations.stream().map(RelationDefinition::id).toList(),
                 command.mode().conflictsWith(LockMode.ROW_EXCLUSIVE));
     }
 
-    /** Returns the named relations and those below views, after checking the user's privileges on all of them. */
+    /** Returns the named relations and those below views, after checking the user's privileges on them, and then their partitions. */
     private Set<RelationDefinition> resolveRelations(Command.LockTables command, Transaction transaction) {
         SessionAccess access = session.getAccess();
         SchemaCatalog catalog = transaction.peekCatalog(true);
@@ -107,6 +113,7 @@ final class LockCommands {
         }
         access.checkLocks(
                 command.mode() == LockMode.ACCESS_SHARE ? named : relations, command.mode(), catalog, transaction);
+        List.copyOf(relations).forEach(relation -> relations.addAll(catalog.listPartitions(relation.id())));
         return relations;
     }
 

@@ -9,6 +9,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.point.PointWrite;
+import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
@@ -51,7 +52,10 @@ public final class CommandQueries {
                         .map(step -> new CommandQueries(step.command(), parameterTypes, definitionPlans, executor))
                         .toList()
                 : List.of();
-        this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(Objects.requireNonNull(findMainPlan(command))));
+        this.mainQuery = Suppliers.memoize(() -> executor.prepareQuery(
+                command instanceof Write write
+                        ? SourceOrder.numberChanges(write)
+                        : Objects.requireNonNull(findMainPlan(command))));
         this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config")));
         this.readsStatementTime = Suppliers.memoize(() -> callsFunction(Set.of("statement_timestamp")));
         this.pointWrite = Suppliers.memoize(() -> command instanceof Write write
@@ -246,7 +250,7 @@ public final class CommandQueries {
                                 .anyMatch(expression -> Expressions.anyMatch(expression, isCall))));
     }
 
-    /** Returns the prepared form of {@link #findMainPlan}. */
+    /** Returns the prepared form of {@link #findMainPlan}, or for a {@link Write} that of {@link SourceOrder#numberChanges}. */
     public PreparedQuery getMainQuery() {
         return mainQuery.get();
     }

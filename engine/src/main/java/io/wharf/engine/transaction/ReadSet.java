@@ -36,6 +36,12 @@ final class ReadSet {
 
     void recordTables(BoundPlan plan, DatabaseState state) {
         plan.getBoundStatement().readTableIds().forEach(tableId -> recordTable(tableId, state));
+        // The rows are those of the partitioned table, but the name can pass to another relation.
+        for (RelationDefinition relation : plan.getBoundStatement().scannedRelations()) {
+            if (relation instanceof TableDefinition table && table.isPartition()) {
+                recordTable(table.id(), state);
+            }
+        }
     }
 
     private void recordTable(long tableId, DatabaseState state) {

@@ -229,7 +229,7 @@ public final class Transaction {
             disableCombining();
             stagedOnlyAccessEdits = false;
             pinIsReferenced = true;
-            relationIds.forEach(id -> workspace = getWorkspace().recordRead(id));
+            relationIds.forEach(id -> workspace = getWorkspace().recordLock(id));
         }
     }
 
@@ -578,7 +578,7 @@ public final class Transaction {
             reads.clearTables();
             log.getWrites().forEach(statement -> recordReads(statement.getPlan(), newer));
         }
-        return addReads(caughtUp);
+        return addReads(restarts ? caughtUp : caughtUp.inheritPartitionGuards(changes));
     }
 
     private boolean commitCombined(WriteStatement statement) {

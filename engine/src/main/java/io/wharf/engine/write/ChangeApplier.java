@@ -21,6 +21,7 @@ final class ChangeApplier implements AutoCloseable {
     private final StatementScope scope;
     private final List<RowBatch> returnedRows = new ArrayList<>();
     private @Nullable ChangedKeys changedKeys;
+    private boolean isNumbered;
 
     ChangeApplier(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
         this.reservation = reservation;
@@ -58,7 +59,12 @@ final class ChangeApplier implements AutoCloseable {
         }
     }
 
+    /** {@code batch} may have the row numbers of {@link SourceOrder#numberChanges}, by which the RETURNING rows are then sorted. */
     void applyBatch(RowBatch batch) {
+        isNumbered = batch.columns().size()
+                > Write.FIRST_COLUMN_INDEX
+                        + write.table().columns().size()
+                        + write.returning().size();
         scope.getCancellation().throwIfCancelled();
         RowBatch changes = writer.deleteOldRows(batch);
         reservation.addChanges(NullVectors.measureUnsharedBytes(changes), scope.getCancellation());
@@ -66,7 +72,7 @@ final class ChangeApplier implements AutoCloseable {
             changedKeys.addChanges(changes, reservation);
         }
         RowBatch returned = writer.insertNewRows(changes);
-        if (returned != null) {
+        if (returned != null && returned.rowCount() > 0) {
             reservation.addRetainedRows(returned.getSizeBytes());
             returnedRows.add(returned);
         }
@@ -96,7 +102,7 @@ final class ChangeApplier implements AutoCloseable {
     }
 
     ReturnedRows getReturnedRows() {
-        return new ReturnedRows(write, returnedRows);
+        return isNumbered ? ReturnedRows.createNumbered(write, returnedRows) : new ReturnedRows(write, returnedRows);
     }
 
     @Override

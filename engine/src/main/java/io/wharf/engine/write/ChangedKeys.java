@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,10 +32,15 @@ final class ChangedKeys {
     private final Write write;
     private final TableSnapshot table;
     private final List<TableReference> references;
+    private final List<List<ColumnDefinition>> keys;
     private final ListMultimap<List<Integer>, RowBatch> deletionsByColumnIds = ArrayListMultimap.create();
     private final ListMultimap<List<Integer>, RowBatch> updatesByColumnIds = ArrayListMultimap.create();
 
-    private ChangedKeys(Write write, TableSnapshot table, List<TableReference> references) {
+    private ChangedKeys(
+            Write write, TableSnapshot table, List<TableReference> references, List<List<ColumnDefinition>> otherKeys) {
+        this.keys = Stream.concat(references.stream().map(TableReference::getParentColumns), otherKeys.stream())
+                .distinct()
+                .toList();
         this.write = write;
         this.table = table;
         this.references = references;
@@ -42,6 +48,12 @@ final class ChangedKeys {
 
     /** Returns null unless {@code write} may update a key that has a referential action. */
     static @Nullable ChangedKeys createIfNeeded(Write write, DatabaseSnapshot snapshot) {
+        return createIfNeeded(write, snapshot, List.of());
+    }
+
+    /** The same, but it also records the changes of {@code otherKeys}, and is null only without any. */
+    static @Nullable ChangedKeys createIfNeeded(
+            Write write, DatabaseSnapshot snapshot, List<List<ColumnDefinition>> otherKeys) {
         List<TableReference> references = new ArrayList<>(0);
         for (TableReference reference :
                 snapshot.getCatalog().listReferences(write.table().id())) {
@@ -54,9 +66,9 @@ final class ChangedKeys {
                 references.add(reference);
             }
         }
-        return references.isEmpty()
+        return references.isEmpty() && otherKeys.isEmpty()
                 ? null
-                : new ChangedKeys(write, snapshot.getTable(write.table().id()), references);
+                : new ChangedKeys(write, snapshot.getTable(write.table().id()), references, otherKeys);
     }
 
     private static boolean mayUpdateKey(Write write, List<Integer> columnIds) {
@@ -81,6 +93,12 @@ final class ChangedKeys {
         return updatesByColumnIds.get(reference.key().parentColumnIds());
     }
 
+    /** Passes the columns of each recorded key, and its updates as in {@link #getUpdatedKeys}. */
+    void forEachKey(BiConsumer<List<ColumnDefinition>, List<RowBatch>> consumer) {
+        keys.forEach(columns ->
+                consumer.accept(columns, updatesByColumnIds.get(Lists.transform(columns, ColumnDefinition::id))));
+    }
+
     /** {@code changes} are rows of {@link Write#changes} that take effect. */
     void addChanges(RowBatch changes, WriteReservation reservation) {
         LongVector addresses = (LongVector) changes.getColumn(Write.DELETED_ADDRESS_INDEX);
@@ -92,7 +110,7 @@ final class ChangedKeys {
                 .toArray();
         RowBatch sorted = changes.gather(rows, rows.length);
         LongVector insertFlags = (LongVector) sorted.getColumn(Write.INSERTS_ROW_INDEX);
-        references.stream().map(TableReference::getParentColumns).distinct().forEach(columns -> {
+        keys.forEach(columns -> {
             RowBatch oldKeys = RowReader.readAddresses(
                     table,
                     columns,

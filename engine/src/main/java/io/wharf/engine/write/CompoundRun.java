@@ -49,9 +49,7 @@ final class CompoundRun {
             }
             rowsByStep.put(step.name(), outcome.listReturnedRows());
         }
-        for (ReferentialActions.AppliedWrite applied : appliedWrites) {
-            workspace = new ReferentialActions(checker, reservation, workspace).runActions(applied);
-        }
+        workspace = new ReferentialActions(checker, reservation, workspace).runActions(appliedWrites);
         return Objects.requireNonNull(outcome);
     }
 

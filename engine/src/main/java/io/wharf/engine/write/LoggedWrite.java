@@ -9,6 +9,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.PlanInliner;
@@ -188,12 +189,12 @@ public final class LoggedWrite implements LoggedStatement {
         try {
             current.advanceTo(before.getSnapshot());
             result = recomputeKeys(write, run, current, before);
-            statement.checkReferences(Objects.requireNonNullElse(lastRecomputed, run.after), result.workspace());
+            statement.checkRecomputation(write, Objects.requireNonNullElse(lastRecomputed, run.after), result);
             lastRecomputed = result.workspace();
         } catch (RerunRequiredException e) {
             return rerunStatement(
                     before,
-                    () -> command instanceof Command.CopyFrom
+                    () -> command instanceof Command.CopyFrom || SourceOrder.needsNumbers(write)
                             ? null
                             : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes())),
                     Objects.requireNonNull(e.getMessage()));

@@ -1,8 +1,11 @@
 package io.wharf.engine.write;
 
+import com.google.common.base.Suppliers;
 import io.wharf.data.ForeignKey;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableReference;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.sql.binder.ReferencePlans;
 import io.wharf.sql.command.Write;
@@ -10,10 +13,15 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the ON DELETE and ON UPDATE actions that follow from one write, and those that follow from them. */
@@ -25,6 +33,7 @@ final class ReferentialActions {
     private final ReferenceChecker checker;
     private final WriteReservation reservation;
     private final Queue<AppliedWrite> pendingWrites = new ArrayDeque<>();
+    private final MovedRows movedRows = new MovedRows();
     private Workspace workspace;
 
     ReferentialActions(ReferenceChecker checker, WriteReservation reservation, Workspace workspace) {
@@ -33,10 +42,49 @@ final class ReferentialActions {
         this.workspace = workspace;
     }
 
-    /** Returns the same workspace if no action changes a row. */
-    Workspace runActions(AppliedWrite firstWrite) {
+    /** Returns whether the actions and checks of {@code write} can differ if it changes its rows one at a time. */
+    static boolean dependsOnRowOrder(Write write, SchemaCatalog catalog) {
+        long tableId = write.table().id();
+        if (catalog.listReferences(tableId).stream()
+                .anyMatch(reference ->
+                        reference.child().id() == reference.parent().id())) {
+            return true;
+        }
+        return (write.kind() == Write.Kind.DELETE || write.kind() == Write.Kind.MERGE)
+                && reachesTableTwice(tableId, catalog, new HashSet<>(Set.of(tableId)), new HashSet<>());
+    }
+
+    /** Returns whether an action that follows from a delete changes a table that another foreign key changes or searches. */
+    private static boolean reachesTableTwice(
+            long parentId, SchemaCatalog catalog, Set<Long> changedIds, Set<Long> searchedIds) {
+        for (TableReference reference : catalog.listReferences(parentId)) {
+            if (!reference.key().isEnforced() || reference.parent().id() != parentId) {
+                continue;
+            }
+            long childId = reference.child().id();
+            boolean isSearched = !searchedIds.add(childId);
+            if (changedIds.contains(childId)) {
+                return true;
+            } else if (changesRows(reference.key().onDelete())
+                    || changesRows(reference.key().onUpdate())) {
+                changedIds.add(childId);
+                if (isSearched || reachesTableTwice(childId, catalog, changedIds, searchedIds)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean changesRows(ForeignKey.Action action) {
+        return action != ForeignKey.Action.NO_ACTION && action != ForeignKey.Action.RESTRICT;
+    }
+
+    /** Returns the same workspace if no action changes a row and no key with an action is updated. */
+    Workspace runActions(List<AppliedWrite> statementWrites) {
+        statementWrites.forEach(this::addWrite);
         try {
-            for (AppliedWrite applied = firstWrite; applied != null; applied = pendingWrites.poll()) {
+            for (AppliedWrite applied = pendingWrites.poll(); applied != null; applied = pendingWrites.poll()) {
                 long tableId = applied.write.table().id();
                 for (TableReference reference : applied.after.getCatalog().listReferences(tableId)) {
                     if (reference.key().isEnforced()
@@ -52,11 +100,20 @@ final class ReferentialActions {
         }
     }
 
+    private void addWrite(AppliedWrite applied) {
+        pendingWrites.add(applied);
+        if (applied.changedKeys != null) {
+            movedRows.addKeys(applied.write.table().id(), applied.changedKeys);
+        }
+    }
+
     private void runReferenceActions(TableReference reference, AppliedWrite applied) {
         ChangedKeys changedKeys = applied.changedKeys;
         if (changedKeys != null && changedKeys.coversReference(reference)) {
             runAction(reference, false, changedKeys.getDeletedKeys(reference)::forEach);
             runAction(reference, true, changedKeys.getUpdatedKeys(reference)::forEach);
+            recordRemovedKeys(reference, reference.key().onDelete(), changedKeys.getDeletedKeys(reference));
+            recordRemovedKeys(reference, reference.key().onUpdate(), changedKeys.getUpdatedKeys(reference));
         } else if (applied.write.kind() == Write.Kind.DELETE || applied.write.kind() == Write.Kind.MERGE) {
             runAction(
                     reference,
@@ -67,42 +124,70 @@ final class ReferentialActions {
         }
     }
 
+    /** The same write may have given such a key to another row, so that no snapshot shows its removal. */
+    private void recordRemovedKeys(TableReference reference, ForeignKey.Action action, List<RowBatch> batches) {
+        for (RowBatch keys : batches) {
+            if (action != ForeignKey.Action.NO_ACTION && keys.rowCount() > 0) {
+                workspace = workspace.recordRemovedKeys(reference, selectOldKeys(reference, keys));
+            }
+        }
+    }
+
+    private static RowBatch selectOldKeys(TableReference reference, RowBatch keys) {
+        return new RowBatch(
+                keys.columns().subList(0, reference.key().columnIds().size()), keys.rowCount());
+    }
+
     private void runAction(TableReference reference, boolean isUpdate, Consumer<Consumer<RowBatch>> keySource) {
         ForeignKey.Action action =
                 isUpdate ? reference.key().onUpdate() : reference.key().onDelete();
         if (action == ForeignKey.Action.RESTRICT) {
-            List<Integer> oldKeyIndexes = IntStream.range(
-                            0, reference.key().columnIds().size())
-                    .boxed()
-                    .toList();
             ReferenceChecker.forEachKeyGroup(
                     keySource,
                     keys -> checker.checkUnreferenced(
                             reference,
                             keys.stream()
-                                    .map(batch -> batch.selectColumns(oldKeyIndexes))
+                                    .map(batch -> selectOldKeys(reference, batch))
                                     .toList(),
                             workspace.getSnapshot(),
                             action));
         } else if (action != ForeignKey.Action.NO_ACTION) {
-            ReferenceChecker.forEachKeyGroup(
-                    keySource,
-                    keys -> applyWrite(
-                            new ReferencePlans(workspace.getSnapshot().getCatalog(), reference).createAction(isUpdate),
-                            keys));
+            applyAction(reference, isUpdate, keySource);
         }
     }
 
-    private void applyWrite(Write write, List<RowBatch> keys) {
+    /** All groups of keys are joined to the child as it was before the action, so that no row follows a second key. */
+    private void applyAction(TableReference reference, boolean isUpdate, Consumer<Consumer<RowBatch>> keySource) {
         DatabaseSnapshot before = workspace.getSnapshot();
-        ChangedKeys changedKeys = ChangedKeys.createIfNeeded(write, before);
-        try (ChangeApplier applier = new ChangeApplier(write, workspace, reservation, checker.scope())) {
-            applier.recordKeys(changedKeys);
-            applier.applyChanges(checker.runPlan(write.changes(), keys, before));
-            if (applier.getRowCount() > 0) {
+        Supplier<Write> write =
+                Suppliers.memoize(() -> new ReferencePlans(before.getCatalog(), reference).createAction(isUpdate));
+        Supplier<Optional<ChangedKeys>> changedKeys =
+                Suppliers.memoize(() -> Optional.ofNullable(ChangedKeys.createIfNeeded(
+                        write.get(), before, isUpdate ? MovedRows.listSharedKeys(reference) : List.of())));
+        Supplier<UnaryOperator<RowBatch>> filter = Suppliers.memoize(() -> movedRows.createFilter(reference, before));
+        AtomicReference<@Nullable ChangeApplier> openApplier = new AtomicReference<>();
+        try {
+            ReferenceChecker.forEachKeyGroup(keySource, keys -> {
+                ChangeApplier applier = openApplier.get();
+                if (applier == null) {
+                    applier = new ChangeApplier(write.get(), workspace, reservation, checker.scope());
+                    openApplier.set(applier);
+                    applier.recordKeys(changedKeys.get().orElse(null));
+                }
+                try (RowStream changes = checker.runPlan(write.get().changes(), keys, before)) {
+                    for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
+                        applier.applyBatch(filter.get().apply(batch));
+                    }
+                }
+            });
+            ChangeApplier applier = openApplier.get();
+            if (applier != null && applier.getRowCount() > 0) {
                 workspace = applier.finishChanges();
-                pendingWrites.add(new AppliedWrite(write, changedKeys, before, workspace.getSnapshot()));
+                addWrite(
+                        new AppliedWrite(write.get(), changedKeys.get().orElse(null), before, workspace.getSnapshot()));
             }
+        } finally {
+            Optional.ofNullable(openApplier.get()).ifPresent(ChangeApplier::close);
         }
     }
 }

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +138,9 @@ public final class StatementBatch {
                 .forEach(variant -> variant.sourceRows = null);
     }
 
-    Result runExecutions(Write write, Workspace workspace, WriteReservation reservation) {
+    /** {@code finishRound} gets the workspaces before and after each round, and returns the one for the next. */
+    Result runExecutions(
+            Write write, Workspace workspace, WriteReservation reservation, BinaryOperator<Workspace> finishRound) {
         readSources(workspace.getSnapshot());
         Write numbered = new Write(
                 write.kind(),
@@ -158,6 +161,7 @@ public final class StatementBatch {
         Workspace changed = workspace;
         for (Map<Variant, IntArrayList> round : rounds) {
             DatabaseSnapshot snapshot = changed.getSnapshot();
+            Workspace before = changed;
             List<RowBatch> changes = new ArrayList<>();
             round.forEach((variant, rowIndexes) -> changes.addAll(variant.getSourceRows()
                     .computeNumberedChanges(rowIndexes.toIntArray(), variant.scope.createContext(snapshot, Map.of()))));
@@ -168,6 +172,7 @@ public final class StatementBatch {
             } finally {
                 reservation.finishRun();
             }
+            changed = finishRound.apply(before, changed);
         }
         return new Result(
                 changed,

@@ -3,6 +3,7 @@ package io.wharf.engine.write;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.ForeignKey;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableReference;
 import io.wharf.data.vector.RowBatch;
@@ -19,6 +20,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.point.PointWrite;
 import io.wharf.executor.point.SourceRows;
+import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
@@ -273,30 +275,36 @@ public final class WriteStatement {
         }
         Write write = CommandQueries.findWrite(plan.getCommand());
         ChangedKeys changedKeys = write == null ? null : ChangedKeys.createIfNeeded(write, workspace.getSnapshot());
-        Workspace changed = runCommand(workspace, changes, changedKeys);
         hasReferentialActions = changedKeys != null;
+        if (batch != null
+                && write != null
+                && (changedKeys != null
+                        || ReferentialActions.dependsOnRowOrder(
+                                write, workspace.getSnapshot().getCatalog()))) {
+            // The results depend on the order of the executions, which run one by one after this error.
+            throw WharfException.createUnsupported("a batch that changes both sides of a foreign key");
+        }
+        Workspace changed = runCommand(workspace, changes, changedKeys);
+        return batch != null ? changed : enforceReferences(write, changedKeys, workspace, changed);
+    }
+
+    /** Runs the actions and checks of one step, a statement or a round of a batch, which has turned {@code before} into {@code written}. */
+    private Workspace enforceReferences(
+            @Nullable Write write, @Nullable ChangedKeys changedKeys, Workspace before, Workspace written) {
+        Workspace changed = written;
         if (write != null && lastSchemaChange == null) {
-            List<TableReference> references = changed.getSnapshot()
+            if (written.getSnapshot()
                     .getCatalog()
-                    .listReferences(write.table().id());
-            if (references.isEmpty()) {
-                return changed;
+                    .listReferences(write.table().id())
+                    .isEmpty()) {
+                return written;
             }
-            if (batch != null
-                    && (changedKeys != null
-                            || references.stream()
-                                    .anyMatch(reference -> reference.child().id()
-                                            == reference.parent().id()))) {
-                // The results depend on the order of the executions, which run one by one after this error.
-                throw WharfException.createUnsupported("a batch that changes both sides of a foreign key");
-            }
-            Workspace written = changed;
             changed = new ReferentialActions(new ReferenceChecker(executor, scope), reservation, written)
-                    .runActions(new ReferentialActions.AppliedWrite(
-                            write, changedKeys, workspace.getSnapshot(), written.getSnapshot()));
+                    .runActions(List.of(new ReferentialActions.AppliedWrite(
+                            write, changedKeys, before.getSnapshot(), written.getSnapshot())));
             hasReferentialActions |= changed != written;
         }
-        checkReferences(workspace, changed);
+        checkReferences(before, changed);
         return changed;
     }
 
@@ -315,6 +323,26 @@ public final class WriteStatement {
             if (lastSchemaChange != null || !deferral.test(reference, checker)) {
                 checker.checkReference(reference, before.getSnapshot(), after.getSnapshot());
             }
+        }
+    }
+
+    /** Throws if only a complete run yields the effects of {@code write}, whose changes {@code result} has moved from {@code previous}. */
+    void checkRecomputation(Write write, Workspace previous, KeyRecomputation.Result result) {
+        ReferenceChecker checker = new ReferenceChecker(executor, scope);
+        for (TableReference reference : result.workspace().listChangedReferences(previous)) {
+            // No action is deferred, and a new child of a deleted key needs one.
+            boolean mayNeedAction = reference.parent().id() == write.table().id()
+                    && reference.key().onDelete() != ForeignKey.Action.NO_ACTION
+                    && (write.kind() == Write.Kind.DELETE || write.kind() == Write.Kind.MERGE);
+            if (lastSchemaChange != null || !deferral.test(reference, checker) || mayNeedAction) {
+                checker.checkReference(
+                        reference, previous.getSnapshot(), result.workspace().getSnapshot());
+            }
+        }
+        if (SourceOrder.needsNumbers(write)
+                && !result.returnedRows()
+                        .hasOnlyKeysOf(Objects.requireNonNull(getOutcome().returnedRows()))) {
+            throw new RerunRequiredException("returns further rows in the order of its source");
         }
     }
 
@@ -347,7 +375,8 @@ public final class WriteStatement {
             prefetchTargets(changed.getBase());
         }
         if (batch != null) {
-            StatementBatch.Result result = batch.runExecutions(write, changed, reservation);
+            StatementBatch.Result result = batch.runExecutions(
+                    write, changed, reservation, (before, written) -> enforceReferences(write, null, before, written));
             scope.reportProgress(result.outcome().rowCount());
             setOutcome(result.outcome());
             return result.workspace();
@@ -382,8 +411,8 @@ public final class WriteStatement {
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
             applier.recordKeys(changedKeys);
             if (evaluated != null) {
-                applier.applyChanges(
-                        executor.prepareQuery(evaluated.changes()).execute(scope.createContext(source, Map.of())));
+                applier.applyChanges(executor.prepareQuery(SourceOrder.numberChanges(evaluated))
+                        .execute(scope.createContext(source, Map.of())));
             } else if (changes == null) {
                 applyChanges(command, applier, source);
             } else {
@@ -458,6 +487,9 @@ public final class WriteStatement {
     /** Applies a recomputation to the outcome of the last run. */
     void adjustOutcome(Write write, KeyRecomputation.Result result) {
         ReturnedRows rows = Objects.requireNonNull(getOutcome().returnedRows());
+        if (SourceOrder.needsNumbers(write)) {
+            rows.keepOrder();
+        }
         List<RowBatch> oldRows = rows.replaceRows(result.primaryKeys(), result.returnedRows());
         WriteOutcome adjusted = WriteOutcome.createForRows(
                 plan.getCommand(), write, getOutcome().rowCount() + result.rowCountDelta(), rows);

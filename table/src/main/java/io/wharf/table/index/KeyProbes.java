@@ -67,7 +67,7 @@ public final class KeyProbes {
         return keys.get(probeIndex);
     }
 
-    long getHash(int probeIndex) {
+    public long getHash(int probeIndex) {
         return hashes.getLong(probeIndex);
     }
 

@@ -29,11 +29,16 @@ public record RecentKeys(PVector<int[]> commits, long lastChangeCount, int hashC
             KeyProbes probes =
                     KeyProbes.encodeRows(index.layout(), index.layout().selectInput(rows), row -> row);
             for (int probeIndex = 0; probeIndex < probes.size(); probeIndex++) {
-                hashes.add((int) (probes.getHash(probeIndex) + index.layout().getId()));
+                hashes.add(encodeHash(index.layout(), probes.getHash(probeIndex)));
             }
         }
         hashes.sort(null);
         return hashes;
+    }
+
+    /** {@code keyHash} is a result of {@link KeyProbes#getHash}. */
+    public static int encodeHash(IndexLayout layout, long keyHash) {
+        return (int) (keyHash + layout.getId());
     }
 
     /** Adds {@code write}, which has raised the table's change count to {@code changeCount}. */

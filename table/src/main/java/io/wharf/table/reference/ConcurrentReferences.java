@@ -16,6 +16,8 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.TableErrors;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
@@ -26,6 +28,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +39,10 @@ import org.jspecify.annotations.Nullable;
  * keys that it refers to and those that it removes. The owner makes it rebase after an opposite claim, and the rebase compares the rows.
  *
  * @param view the base with the transaction's changes to {@code changedTableIds}
+ * @param stepKeys returns, for a table's id, the keys that the difference between {@code base} and {@code view} does not show
  */
-public record ConcurrentReferences(DatabaseState base, DatabaseState view, Set<Long> changedTableIds) {
+public record ConcurrentReferences(
+        DatabaseState base, DatabaseState view, Set<Long> changedTableIds, LongFunction<StepKeys> stepKeys) {
     /** A larger change claims all keys of the parent. */
     private static final int MAX_LISTED_ROW_COUNT = 8192;
 
@@ -92,6 +98,8 @@ public record ConcurrentReferences(DatabaseState base, DatabaseState view, Set<L
             } else {
                 current.forEachRemovedKeyBatch(earlier, keys -> claimKeys(parentId, keys, REMOVAL_BIT, hashes));
             }
+            claimStepKeys(parentId, getReferencedStepKeys(reference), REFERENCE_BIT, hashes);
+            claimStepKeys(parentId, getRemovedStepKeys(reference), REMOVAL_BIT, hashes);
         }
         changes.getKeyClaimsBuilder().setBaseVersion(base.getVersion()).addAllHashes(hashes);
     }
@@ -110,15 +118,46 @@ public record ConcurrentReferences(DatabaseState base, DatabaseState view, Set<L
         return HashCommon.murmurHash3(parentId + kindBit) << 1 | kindBit;
     }
 
+    private KeyHashes getReferencedStepKeys(TableReference reference) {
+        return stepKeys.apply(reference.child().id())
+                .getHashes(new StepKeys.Subject(StepKeys.Kind.REFERENCED_KEY, reference));
+    }
+
+    private KeyHashes getRemovedStepKeys(TableReference reference) {
+        return stepKeys.apply(reference.parent().id())
+                .getHashes(new StepKeys.Subject(StepKeys.Kind.REMOVED_KEY, reference));
+    }
+
+    private static void claimStepKeys(long parentId, KeyHashes keys, long kindBit, LongSet hashes) {
+        if (!keys.isListed()) {
+            claimAllKeys(parentId, kindBit, hashes);
+        } else if (!keys.isEmpty()) {
+            claimHashes(parentId, keys.listed(), kindBit, hashes);
+        }
+    }
+
     private static void claimKeys(long parentId, RowBatch keys, long kindBit, LongSet hashes) {
+        claimHashes(parentId, hashKeys(parentId, keys), kindBit, hashes);
+    }
+
+    private static void claimHashes(long parentId, Collection<Long> keyHashes, long kindBit, LongSet hashes) {
         hashes.add(hashMarker(parentId, kindBit));
+        for (long hash : keyHashes) {
+            hashes.add(hash << 1 | kindBit);
+        }
+    }
+
+    /** {@code keys} has the types of the parent's columns. */
+    static LongList hashKeys(long parentId, RowBatch keys) {
+        LongList hashes = new LongArrayList(keys.rowCount());
         for (int row = 0; row < keys.rowCount(); row++) {
             long hash = HashCommon.murmurHash3(parentId);
             for (ColumnVector column : keys.columns()) {
                 hash = HashCommon.murmurHash3(hash + hashValue(column.getValue(row)));
             }
-            hashes.add(hash << 1 | kindBit);
+            hashes.add(hash);
         }
+        return hashes;
     }
 
     /** Equal values have one hash, in every release. The values of the types that are rare in keys all share one. */
@@ -142,13 +181,47 @@ public record ConcurrentReferences(DatabaseState base, DatabaseState view, Set<L
                 if (error.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
                     throw error;
                 }
-                throw new WharfException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access due to a concurrent change of a key of constraint \"%s\""
-                                .formatted(reference.key().name()),
-                        error);
+                throw createKeyConflict(reference, error);
+            }
+            if (contradictsStepKeys(ReferenceSnapshot.createSnapshot(newView, reference), newer)) {
+                throw createKeyConflict(reference, null);
             }
         }
+    }
+
+    private static WharfException createKeyConflict(TableReference reference, @Nullable WharfException cause) {
+        return TableErrors.createSerializationFailure(
+                "a concurrent change of a key of constraint \"%s\""
+                        .formatted(reference.key().name()),
+                cause);
+    }
+
+    /** Returns whether {@code newer} has a new child of a key that a step has removed, or lacks a key that a step has referred to. */
+    private boolean contradictsStepKeys(ReferenceSnapshot rebased, DatabaseState newer) {
+        TableReference reference = rebased.reference();
+        KeyHashes removed = getRemovedStepKeys(reference);
+        KeyHashes referenced = getReferencedStepKeys(reference);
+        if (removed.isEmpty() && referenced.isEmpty()) {
+            return false;
+        }
+        ReferenceSnapshot older = rebased.findEarlierSnapshot(base);
+        ReferenceSnapshot committed = rebased.findEarlierSnapshot(newer);
+        if (older == null || committed == null) {
+            // The transaction has created one of the tables or key columns, so no other has used the foreign key.
+            return false;
+        }
+        AtomicBoolean found = new AtomicBoolean();
+        BiConsumer<KeyHashes, RowBatch> searchKeys = (hashes, keys) -> found.compareAndSet(
+                false, hashKeys(reference.parent().id(), keys).longStream().anyMatch(hashes::mayContain));
+        if (!removed.isEmpty()) {
+            RowSelection.selectDifference(committed.child(), older.child())
+                    .forEachBatch(
+                            reference.getChildColumns(), keys -> searchKeys.accept(removed, rebased.convertKeys(keys)));
+        }
+        if (!referenced.isEmpty()) {
+            committed.forEachRemovedKeyBatch(older, keys -> searchKeys.accept(referenced, keys));
+        }
+        return found.get();
     }
 
     private void checkReference(ReferenceSnapshot rebased, DatabaseState newer) {

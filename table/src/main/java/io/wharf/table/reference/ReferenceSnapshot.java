@@ -166,11 +166,16 @@ public record ReferenceSnapshot(TableStorage storage, TableReference reference, 
     }
 
     /** Returns those of {@code keys} that have no NULL, and that the parent lacks. */
-    private RowBatch selectAbsentKeys(RowBatch keys) {
+    RowBatch selectAbsentKeys(RowBatch keys) {
         BitSet present = findPresentKeys(keys);
         int[] rows = IntStream.range(0, keys.rowCount())
                 .filter(row -> !present.get(row) && countNulls(keys, row) == 0)
                 .toArray();
+        return keys.gather(rows, rows.length);
+    }
+
+    RowBatch selectPresentKeys(RowBatch keys) {
+        int[] rows = findPresentKeys(keys).stream().toArray();
         return keys.gather(rows, rows.length);
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import com.google.common.collect.Sets;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -54,7 +55,8 @@ final class DiscardedData {
     }
 
     /** Returns the tables that must not change after the base. See {@link Workspace#guardDiscardedData}. */
-    Set<Long> findGuardedTableIds(Map<Long, TableVersion> firstReadVersions, boolean includesUnread) {
+    Set<Long> findGuardedTableIds(
+            Map<Long, TableVersion> firstReadVersions, boolean includesUnread, ReadGuards guards) {
         Set<Long> guardedIds = new HashSet<>(includesUnread ? discardedIds : Set.of());
         guardedIds.addAll(repartitionedIds);
         firstReadVersions.forEach((readId, read) -> {
@@ -68,6 +70,19 @@ final class DiscardedData {
                 throw TableErrors.createSerializationFailure(ChangeValidator.describeStaleRead(read.definition()));
             }
         });
+        // An autocommit TRUNCATE scans the partitioned table, but may take effect before a concurrent insert.
+        for (long tableId : includesUnread ? Sets.union(discardedIds, replacedIds) : Set.<Long>of()) {
+            TableDefinition table = base.getTableState(tableId).getDefinition();
+            TableState storage = ReadGuards.getStorageState(base, tableId);
+            TableVersion read = firstReadVersions.get(storage.getDefinition().id());
+            if (table.isPartition() && read != null) {
+                if (storage.getChangeCount() != read.changeCount()
+                        && !guards.guardsPartitionSince(tableId, read.changeCount())) {
+                    throw TableErrors.createSerializationFailure(ChangeValidator.describeStaleRead(table));
+                }
+                guardedIds.add(tableId);
+            }
+        }
         return guardedIds;
     }
 

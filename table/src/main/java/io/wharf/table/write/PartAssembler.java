@@ -203,7 +203,8 @@ public final class PartAssembler {
         Workspace target = hasPartialFiles
                 ? workspace.recordBaseVersion(original.getDefinition().id())
                 : workspace;
-        return target.withWrite(staged, MaskEdits.findDeletedIds(masked, original));
+        return target.withWrite(staged, MaskEdits.findDeletedIds(masked, original))
+                .recordStepKeys(workspace, masked);
     }
 
     private static WrittenPart parsePart(ByteString bytes) {

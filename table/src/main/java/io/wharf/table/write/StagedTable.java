@@ -15,6 +15,7 @@ import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import io.wharf.table.reference.StepKeys;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableDifference;
@@ -41,6 +42,7 @@ import org.pcollections.PStack;
  * @param sharedIndexes present if the table shares the runs of those files too
  * @param movedChunk the last chunk that was replaced by a copy of its live rows
  * @param replacedChunkKeys the {@link TransientKeys} of the chunks that are no longer in the view
+ * @param stepKeys the keys of unique indexes and foreign keys that the view does not show
  * @param baseVersions each base of the uncommitted partial rows is referenced by one of these versions
  */
 record StagedTable(
@@ -50,20 +52,28 @@ record StagedTable(
         @Nullable SharedIndexes sharedIndexes,
         @Nullable TableSegment movedChunk,
         PStack<RowBatch> replacedChunkKeys,
+        StepKeys stepKeys,
         PSet<Long> baseVersions) {
-    static final StagedTable UNCHANGED =
-            new StagedTable(StagedDeletes.EMPTY, false, Map.of(), null, null, ConsPStack.empty(), HashTreePSet.empty());
-    static final StagedTable REPLACED =
-            new StagedTable(StagedDeletes.EMPTY, true, Map.of(), null, null, ConsPStack.empty(), HashTreePSet.empty());
+    static final StagedTable UNCHANGED = new StagedTable(
+            StagedDeletes.EMPTY, false, Map.of(), null, null, ConsPStack.empty(), StepKeys.EMPTY, HashTreePSet.empty());
+    static final StagedTable REPLACED = new StagedTable(
+            StagedDeletes.EMPTY, true, Map.of(), null, null, ConsPStack.empty(), StepKeys.EMPTY, HashTreePSet.empty());
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
         return new StagedTable(
-                newDeletes, replacesRows, sourceVersions, sharedIndexes, movedChunk, replacedChunkKeys, baseVersions);
+                newDeletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                movedChunk,
+                replacedChunkKeys,
+                stepKeys,
+                baseVersions);
     }
 
     StagedTable withMovedChunk(TableSegment chunk) {
         return new StagedTable(
-                deletes, replacesRows, sourceVersions, sharedIndexes, chunk, replacedChunkKeys, baseVersions);
+                deletes, replacesRows, sourceVersions, sharedIndexes, chunk, replacedChunkKeys, stepKeys, baseVersions);
     }
 
     StagedTable addReplacedChunkKeys(List<RowBatch> batches) {
@@ -77,6 +87,19 @@ record StagedTable(
                 sharedIndexes,
                 movedChunk,
                 ConsPStack.from(distinctBatches),
+                stepKeys,
+                baseVersions);
+    }
+
+    StagedTable withStepKeys(StepKeys newKeys) {
+        return new StagedTable(
+                deletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                movedChunk,
+                replacedChunkKeys,
+                newKeys,
                 baseVersions);
     }
 
@@ -88,6 +111,7 @@ record StagedTable(
                 sharedIndexes,
                 movedChunk,
                 replacedChunkKeys,
+                stepKeys,
                 HashTreePSet.singleton(version));
     }
 
@@ -99,6 +123,7 @@ record StagedTable(
                 sharedIndexes,
                 movedChunk,
                 replacedChunkKeys,
+                stepKeys,
                 baseVersions.plus(version));
     }
 
@@ -162,7 +187,11 @@ record StagedTable(
         if (sharedIndexes != null) {
             sharedIndexes.encodeInto(write);
         }
+        if (!replacesRows) {
+            stepKeys.encodeUniqueKeys(view, write);
+        }
         boolean hasEffect = write.getAddsConstraints()
+                || write.getUniqueKeyHashesCount() > 0
                 || write.getHasUnlistedAbsentKeys()
                 || !write.getAbsentKeys().isEmpty()
                 || !deletes.isEmpty()

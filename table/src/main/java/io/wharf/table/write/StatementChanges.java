@@ -153,6 +153,8 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         TableState table = getView(after);
         StagedTable staged = after.getStagedTable(tableId)
                 .addReplacedChunkKeys(newBefore.getStagedTable(tableId).replacedChunkKeys());
+        staged = staged.withStepKeys(
+                staged.stepKeys().union(newBefore.getStagedTable(tableId).stepKeys()));
         if (!table.hasPrimaryKey()
                 && (!before.getStagedTable(tableId)
                                 .deletes()

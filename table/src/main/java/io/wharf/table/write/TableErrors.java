@@ -28,7 +28,7 @@ public final class TableErrors {
         return createSerializationFailure(reason, null);
     }
 
-    static WharfException createSerializationFailure(String reason, @Nullable WharfException cause) {
+    public static WharfException createSerializationFailure(String reason, @Nullable WharfException cause) {
         return new WharfException(SqlState.SERIALIZATION_FAILURE, "could not serialize access due to " + reason, cause);
     }
 

@@ -241,7 +241,8 @@ public final class TableWriter implements AutoCloseable {
             table = table.appendPartialRows(RowIdSpace.STAGED, fileWriter.getBufferedPartialRows());
             checkUniqueIndexes(table);
             fileWriter.close();
-            return target.withWrite(table, MaskEdits.findDeletedIds(masked, original));
+            return target.withWrite(table, MaskEdits.findDeletedIds(masked, original))
+                    .recordStepKeys(workspace, masked);
         }
         // The deletes are uploaded, and prefetched by other nodes, while the workers write the last file.
         fileWriter.endFile();
@@ -253,7 +254,7 @@ public final class TableWriter implements AutoCloseable {
         }
         checkUniqueIndexes(table);
         fileWriter.close();
-        return deleting.withWrite(table, RowIdSet.EMPTY);
+        return deleting.withWrite(table, RowIdSet.EMPTY).recordStepKeys(workspace, masked);
     }
 
     /** Returns the workspace with files of complete rows in place of its {@code chunk}. Call it instead of any other method. */

@@ -27,6 +27,7 @@ import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.reference.ConcurrentReferences;
+import io.wharf.table.reference.StepKeys;
 import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
@@ -46,9 +47,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.ConsPStack;
 import org.pcollections.HashTreePMap;
-import org.pcollections.HashTreePSet;
 import org.pcollections.PMap;
-import org.pcollections.PSet;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
 
@@ -66,7 +65,7 @@ public final class Workspace {
 
     private final PVector<SchemaChange> schemaChanges;
     private final PMap<Long, StagedTable> stagedTables;
-    private final PSet<Long> readTableIds;
+    private final ReadGuards guards;
 
     private Workspace(
             UploadScope scope,
@@ -74,18 +73,18 @@ public final class Workspace {
             DatabaseState view,
             PVector<SchemaChange> schemaChanges,
             PMap<Long, StagedTable> stagedTables,
-            PSet<Long> readTableIds) {
+            ReadGuards guards) {
         this.scope = scope;
         this.base = base;
         this.view = view;
         this.schemaChanges = schemaChanges;
         this.stagedTables = stagedTables;
-        this.readTableIds = readTableIds;
+        this.guards = guards;
     }
 
     public static Workspace begin(DatabaseState state) {
         return new Workspace(
-                state.getUploadScope(), state, state, TreePVector.empty(), HashTreePMap.empty(), HashTreePSet.empty());
+                state.getUploadScope(), state, state, TreePVector.empty(), HashTreePMap.empty(), ReadGuards.EMPTY);
     }
 
     /** Returns the state against which the changes were last validated. */
@@ -160,7 +159,7 @@ public final class Workspace {
     /** Lets several statements together have {@code factor} times the inline rows and deletes that one may have. */
     public Workspace withInlineFactor(int factor) {
         UploadScope newScope = new UploadScope(scope.storage(), scope.databasePrefix(), scope.version(), factor);
-        return new Workspace(newScope, base, view, schemaChanges, stagedTables, readTableIds);
+        return new Workspace(newScope, base, view, schemaChanges, stagedTables, guards);
     }
 
     /** Returns about how many more rows of the table, like those staged so far, can be updated before a file is uploaded. */
@@ -213,7 +212,7 @@ public final class Workspace {
                         newView.getTableState(table.id())));
             }
         }
-        return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, readTableIds);
+        return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, guards);
     }
 
     /**
@@ -280,9 +279,10 @@ public final class Workspace {
                 omitsDeadValues ? null : SharedIndexes.tryShareIndexes(sourceTable),
                 null,
                 ConsPStack.empty(),
+                StepKeys.EMPTY,
                 source.getStagedTable(sourceId).baseVersions().plus(source.base.getVersion()));
         Workspace sharing = new Workspace(
-                scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), readTableIds);
+                scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), guards);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             writer.skipUniqueChecks();
@@ -291,11 +291,28 @@ public final class Workspace {
         }
     }
 
-    /** Makes the commit fail with 40001 if another transaction changes the table or view first, as SERIALIZABLE requires. */
+    /** Makes the commit fail with 40001 if another transaction changes the table, partition or view first, as SERIALIZABLE requires. */
     public Workspace recordRead(long tableId) {
-        return base.getCatalog().findRelation(tableId).isEmpty() || readTableIds.contains(tableId)
+        return guards.relationIds().contains(tableId)
                 ? this
-                : new Workspace(scope, base, view, schemaChanges, stagedTables, readTableIds.plus(tableId));
+                : base.getCatalog()
+                        .findRelation(tableId)
+                        .map(relation -> withGuards(guards.addRelation(base, relation)))
+                        .orElse(this);
+    }
+
+    /** Like {@link #recordRead}, but a change of a table's definition is a conflict too. */
+    public Workspace recordLock(long relationId) {
+        return withGuards(guards.addLock(relationId)).recordRead(relationId);
+    }
+
+    /** Keeps the guards of the partitions of {@code earlier}, which has passed {@link #checkPreconditions} for this base. */
+    public Workspace inheritPartitionGuards(Workspace earlier) {
+        return withGuards(guards.addPartitions(earlier.guards));
+    }
+
+    private Workspace withGuards(ReadGuards newGuards) {
+        return new Workspace(scope, base, view, schemaChanges, stagedTables, newGuards);
     }
 
     /**
@@ -311,8 +328,8 @@ public final class Workspace {
             return this;
         }
         Workspace guarded = this;
-        for (long tableId :
-                new DiscardedData(base, view, schemaChanges).findGuardedTableIds(firstReadVersions, includesUnread)) {
+        for (long tableId : new DiscardedData(base, view, schemaChanges)
+                .findGuardedTableIds(firstReadVersions, includesUnread, guards)) {
             guarded = guarded.recordRead(tableId);
         }
         return guarded;
@@ -354,6 +371,7 @@ public final class Workspace {
     /** Returns the commit, in time that does not depend on the size of the uploaded files. */
     public TransactionChanges toChanges() {
         TransactionChanges.Builder changes = encodePreconditions();
+        guards.encodePartitions(base, changes);
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
         if (!schemaChanges.isEmpty()
                 && schemaChanges.stream()
@@ -378,7 +396,7 @@ public final class Workspace {
                 }
             }
         }
-        new ConcurrentReferences(base, view, stagedTables.keySet())
+        createReferences()
                 .encodeClaims(
                         tableId -> getStagedTable(tableId).replacesRows()
                                 || getStagedTable(tableId).hasUploads(view.getTableState(tableId)),
@@ -407,13 +425,46 @@ public final class Workspace {
                 TableState rebased = new TableRebase(scope.storage(), olderTable, newerTable).rebaseView(table);
                 if (olderTable.getChangeCount() != newerTable.getChangeCount()) {
                     new TransientKeys(entry.getValue(), olderTable, table).checkAbsence(olderTable, newerTable);
+                    if (entry.getValue().stepKeys().mayHaveLostUniqueKey(table, olderTable, newerTable)) {
+                        throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_INSERT);
+                    }
                 }
                 table = UniqueChecks.extendAddedIndexes(scope, rebased, olderTable.getCounters());
             }
             newView = newView.withTable(table);
         }
-        new ConcurrentReferences(base, view, stagedTables.keySet()).checkRebase(newer, newView);
-        return new Workspace(scope, newer, newView, schemaChanges, stagedTables, readTableIds);
+        createReferences().checkRebase(newer, newView);
+        return new Workspace(scope, newer, newView, schemaChanges, stagedTables, guards);
+    }
+
+    private ConcurrentReferences createReferences() {
+        return new ConcurrentReferences(
+                base,
+                view,
+                stagedTables.keySet(),
+                tableId -> getStagedTable(tableId).stepKeys());
+    }
+
+    /** Notes that an action has run for {@code oldKeys}, which the parent of {@code reference} may have in other rows. */
+    public Workspace recordRemovedKeys(TableReference reference, RowBatch oldKeys) {
+        StagedTable staged = getStagedTable(reference.parent().id());
+        return withStagedTable(
+                view.getTableState(reference.parent().id()),
+                staged.withStepKeys(staged.stepKeys().addRemovedKeys(reference, oldKeys)));
+    }
+
+    /** Adds the {@link StepKeys} of the write that has turned {@code before} into this workspace. {@code masked} has only its deletes. */
+    Workspace recordStepKeys(Workspace before, TableState masked) {
+        long tableId = masked.getDefinition().id();
+        if (!before.changesTable(tableId)) {
+            return this;
+        }
+        StagedTable staged = getStagedTable(tableId);
+        StepKeys keys = staged.stepKeys().addDeletedRows(before.view, masked, view);
+        if (!before.getStagedTable(tableId).deletes().isEmpty()) {
+            keys = keys.addReusedKeys(tableId, base, before.view, view);
+        }
+        return withStagedTable(view.getTableState(tableId), staged.withStepKeys(keys));
     }
 
     /** Throws 40001 if DDL in {@code newer} conflicts with the changes, or a table of {@link #recordRead} has changed. */
@@ -426,6 +477,7 @@ public final class Workspace {
                 .ifPresent(reason -> {
                     throw TableErrors.createSerializationFailure(reason);
                 });
+        guards.checkPartitions(base, newer);
         try {
             return newer.applySchemaChanges(schemaChanges);
         } catch (WharfException exception) {
@@ -476,7 +528,7 @@ public final class Workspace {
     Workspace withStagedTable(TableState table, StagedTable staged) {
         long tableId = table.getDefinition().id();
         return new Workspace(
-                scope, base, view.withTable(table), schemaChanges, stagedTables.plus(tableId, staged), readTableIds);
+                scope, base, view.withTable(table), schemaChanges, stagedTables.plus(tableId, staged), guards);
     }
 
     Set<Long> listStagedTableIds() {
@@ -523,8 +575,10 @@ public final class Workspace {
             }
         }
         relationIds.addAll(alteredIds);
-        Set<Long> readViewIds = Sets.filter(readTableIds, relationId -> base.findTableState(relationId) == null);
+        Set<Long> readViewIds =
+                Sets.filter(guards.relationIds(), relationId -> base.findTableState(relationId) == null);
         relationIds.addAll(readViewIds);
+        relationIds.addAll(guards.lockedIds());
         TransactionChanges.Builder changes = Changes.createBuilder();
         PersistentCatalog catalog = base.getPersistentCatalog();
         for (long relationId : relationIds) {
@@ -538,7 +592,7 @@ public final class Workspace {
                 }
             }
         }
-        for (long tableId : readTableIds.minusAll(readViewIds)) {
+        for (long tableId : guards.relationIds().minusAll(readViewIds)) {
             changes.addReadsBuilder()
                     .setTableId(tableId)
                     .setChangeCount(base.getTableState(tableId).getChangeCount());

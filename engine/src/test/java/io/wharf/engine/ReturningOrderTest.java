@@ -1,0 +1,74 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that RETURNING has the order of the source rows, by which clients pair generated keys with their objects. */
+@Tag("slow")
+class ReturningOrderTest extends EngineTestBase {
+    /** Distinct keys in no order, of which the target has half. */
+    private static final String KEYS = "SELECT n * 7919 % 300007 AS id FROM generate_series(1::bigint, 30000) n";
+
+    private static final String UPSERT =
+            "INSERT INTO target SELECT id, id, 1 FROM (:source) s ON CONFLICT (id) DO UPDATE SET v = target.v + 1 RETURNING id";
+    private static final String MERGE =
+            "MERGE INTO target t USING (:source) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = 1"
+                    + " WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.id, 1) RETURNING t.id";
+
+    @BeforeEach
+    void loadTarget() {
+        local.execute("CREATE TABLE target (id bigint PRIMARY KEY, code bigint UNIQUE NULLS NOT DISTINCT, v bigint);"
+                + "INSERT INTO target SELECT n, n, 0 FROM generate_series(1, 150000) n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                UPSERT,
+                MERGE,
+                "INSERT INTO target SELECT id, id, 1 FROM (:source) s ON CONFLICT (code) DO UPDATE SET v = 1 RETURNING id",
+                "INSERT INTO target SELECT -id, -id, 1 FROM (:source) s RETURNING -id + (SELECT count(*) * 0 FROM target t WHERE t.code = -target.id)",
+                "WITH s AS (:source) INSERT INTO target SELECT id, id, 1 FROM s ON CONFLICT (id) DO UPDATE SET v = 1 RETURNING id",
+                "WITH written AS (" + UPSERT + ") TABLE written"
+            })
+    void returnsRowsInSourceOrder(String template) {
+        local.execute("CREATE TABLE staging AS " + KEYS);
+        for (String source : List.of(KEYS, "SELECT id FROM staging ORDER BY md5(id::text)")) {
+            List<String> expected = local.query(source);
+            for (String setting : List.of("on", "off")) {
+                local.execute("BEGIN; SET LOCAL enable_local_executor = " + setting);
+                assertThat(local.query(template.replace(":source", source)).equals(expected))
+                        .as("the order of %s with enable_local_executor = %s", source, setting)
+                        .isTrue();
+                local.execute("ROLLBACK");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UPSERT, MERGE})
+    void keepsTheOrderInACatchUp(String template) {
+        remote.execute("BEGIN");
+        Supplier<TestSession.Result> result = remote.executeWithheld(template.replace(":source", KEYS));
+        local.execute("UPDATE target SET v = 5 WHERE id % 100 = 19; INSERT INTO target VALUES (158380, 158380, 0)");
+        remote.execute("COMMIT");
+        assertThat(result.get().rows().equals(local.query(KEYS))).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NOTHING", "UPDATE SET v = 1 WHERE target.v > 0"})
+    void placesARowThatACatchUpAdds(String action) {
+        remote.execute("BEGIN");
+        Supplier<TestSession.Result> result = remote.executeWithheld("INSERT INTO target SELECT id, id, 1 FROM (" + KEYS
+                + ") s ON CONFLICT (id) DO " + action + " RETURNING id");
+        local.execute("DELETE FROM target WHERE id = 7919; INSERT INTO target VALUES (158380, 158380, 0)");
+        remote.execute("COMMIT");
+        assertThat(result.get().rows().getFirst()).isEqualTo("7919");
+    }
+}

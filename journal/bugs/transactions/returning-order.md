@@ -1,0 +1,14 @@
+# An upsert returned its rows in the order of its join
+
+**Found by** a model-run tester of clients.
+
+**Symptom.** Django pairs the keys from `RETURNING` with its objects by index. It stored 11,999 of 12,000 invoices under another shipment.
+
+**Cause.** Only point writes kept the order of the source. The key join and DuckDB emit the order of the target, and a catch-up put its rows last.
+
+**Fix.** `SourceOrder` numbers the source rows of an `INSERT` or `MERGE`, and `ReturnedRows` sorts by that number. A sort in the plan was rejected, since it excludes the key join.
+A recomputed row keeps its number. A write with `RETURNING` is not distributed.
+
+**Cost.** The source is numbered on one thread. A catch-up that returns a further key runs the statement again whole.
+
+**Test.** `ReturningOrderTest`.
