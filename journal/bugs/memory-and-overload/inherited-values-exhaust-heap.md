@@ -14,4 +14,4 @@ Better estimates were rejected: no descriptor has the size of a single value, an
 
 **Cost.** A node's first scan or key join of the variable-length columns of a partial segment resolves them twice. Skewed sizes repeat some reads.
 
-**Test.** `PartialRowHeapTest`.
+**Test.** `PartialRowHeapTest`, `PartAssemblerTest`.

@@ -14,4 +14,4 @@ partial chunk is sealed before its columnar form would exceed 32 MiB. The owner 
 **Cost.** Such a commit writes all columns, and uploads them again after each conflict. Updates of many different columns make more and smaller chunks. During a rolling
 upgrade, a writer of the earlier release can still make the owner complete such rows.
 
-**Test.** `PartialRowHeapTest`.
+**Test.** `PartialRowHeapTest`, `MemoryChunkLimitTest`.

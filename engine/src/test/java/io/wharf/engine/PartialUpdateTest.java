@@ -10,6 +10,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Changes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +114,32 @@ class PartialUpdateTest extends EngineTestBase {
         assertThat(listDataFileKeys()).doesNotContainAnyElementsOf(erasedKeys);
         assertThat(remote.query("SELECT c7, c8, c99 FROM parcels WHERE id <= 3 ORDER BY id"))
                 .containsExactly("10|10|101", "11|11|102");
+    }
+
+    /** Otherwise repeated updates pass the old bases on faster than VACUUM FULL rewrites them. */
+    @Test
+    void completesTheRowsOfAPartialFileBeforeTheFence() {
+        remote.execute("UPDATE parcels SET c7 = 0");
+        long tableId;
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            DatabaseState state = pin.getState();
+            tableId = state.getCatalog()
+                    .findRelation("public", "parcels")
+                    .orElseThrow()
+                    .id();
+            cluster.openDatabase(databaseName).commitRewrite(Changes.createBaseFence(tableId, state.getVersion()));
+        }
+        remote.execute("SET read_consistency = strong");
+        remote.execute("UPDATE parcels SET c8 = c7 - 1");
+
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            assertThat(pin.getState().getTable(tableId).getSegments())
+                    .filteredOn(segment -> segment.deletions().getDeletedCount()
+                            < segment.data().getRowCount())
+                    .isNotEmpty()
+                    .noneMatch(segment -> segment.data().isPartial());
+        }
+        assertThat(remote.query("SELECT c7, c8, c99 FROM parcels WHERE id = 2")).containsExactly("0|-1|101");
     }
 
     private Set<String> listDataFileKeys() {

@@ -2,6 +2,7 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.memory.MemoryPool;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,21 @@ class StoredIndexTest extends StoredIndexTestBase {
         remote.execute("CREATE INDEX ON parcels " + keys);
 
         assertThat(listReadFiles(sql)).hasSize(expectedFileCount);
+    }
+
+    /** The expressions of an index refuse a value above a 256th of the heap. */
+    @Test
+    void acceptsARowThatIsTooLargeForItsExpression() {
+        long length = MemoryPool.HEAP.getHeapBytes() / 200;
+        String insert = "INSERT INTO parcels (id, code) VALUES (%d, repeat('x', " + length + "))";
+        remote.execute(insert.formatted(-1));
+        remote.execute("CREATE INDEX ON parcels (length(code))");
+        remote.execute(insert.formatted(-2));
+
+        assertThat(remote.query("SELECT unindexed_files FROM wharf_index_storage"))
+                .containsOnly("0");
+        assertThat(remote.query("SELECT id FROM parcels WHERE length(code) = " + length + " ORDER BY id"))
+                .containsExactly("-2", "-1");
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.wharf.commit.log;
 
 import com.google.common.base.Strings;
-import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.write.UploadScope;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -16,8 +16,6 @@ import java.util.stream.LongStream;
 public final class ManifestLog {
     /** No fence is larger, so trimming reads only entries up to this size to find the fences. */
     public static final int MAX_FENCE_BYTES = 48;
-
-    private static final int VERSION_DIGITS = 20;
 
     private final ObjectStore store;
     private final JsonObjects jsonObjects;
@@ -33,13 +31,11 @@ public final class ManifestLog {
 
     /** Returns the version with which the last component of an entry, data or checkpoint key begins. */
     public static OptionalLong findKeyVersion(String key) {
-        int start = key.lastIndexOf('/') + 1;
-        Long version = Longs.tryParse(key.substring(start, Math.min(key.length(), start + VERSION_DIGITS)));
-        return version == null ? OptionalLong.empty() : OptionalLong.of(version);
+        return UploadScope.findKeyVersion(key);
     }
 
     public static String formatVersion(long version) {
-        return Strings.padStart(Long.toString(version), VERSION_DIGITS, '0');
+        return Strings.padStart(Long.toString(version), UploadScope.VERSION_DIGITS, '0');
     }
 
     public ObjectStore getStore() {

@@ -169,12 +169,16 @@ final class TableVacuum {
                 hasOldBases = table.getSegments().stream().anyMatch(keepsOldBase.apply(table));
             }
             if (hasOldBases) {
+                long finalVersion = database.commitRewrite(Changes.createFinalizePartialRows(tableId));
+                // The fence makes the partial files before it final. A later file waits for the next round.
                 version = rewriteSegments(
                         tableId,
-                        database.commitRewrite(Changes.createFinalizePartialRows(tableId)),
+                        fenceBases(tableId, finalVersion),
                         table -> keepsOldBase
                                 .apply(table)
-                                .and(segment -> !(segment.data() instanceof MemoryRows rows) || rows.isSealed()));
+                                .and(segment -> segment.data() instanceof DataFile file
+                                        ? isOlder(file.getObjectKey(), finalVersion)
+                                        : ((MemoryRows) segment.data()).isSealed()));
                 continue;
             }
             version = fenceBases(tableId, version);

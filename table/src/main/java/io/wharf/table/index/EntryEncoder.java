@@ -55,7 +55,7 @@ final class EntryEncoder {
                     : rows.gather(selectedIndexes, selectedIndexes.length);
             keys = program.computeKeys(rows);
         } catch (WharfException failure) {
-            if (!dependsOnRow(failure)) {
+            if (!dependsOnRow(failure) && !mayDependOnSize(failure, end - start)) {
                 throw failure;
             } else if (end - start == 1) {
                 consumer.acceptKey(start, KeySpan.FAILURES.start(), 1);
@@ -85,6 +85,12 @@ final class EntryEncoder {
         return failure.getSqlState().isDataException()
                 || failure.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
                 || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
+    }
+
+    /** The limit depends on this node's heap. A unique index must have the key of each row that another node has accepted. */
+    private boolean mayDependOnSize(WharfException failure, int rowCount) {
+        return failure.getSqlState() == SqlState.OUT_OF_MEMORY
+                && (rowCount > 1 || !layout.getDefinition().isUnique());
     }
 
     private void appendFields(ColumnVector[] vectors, int row) {

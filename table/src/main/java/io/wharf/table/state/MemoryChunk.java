@@ -409,8 +409,15 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public KeyIndex loadKeyIndex() {
-        return new KeyIndex(ByteBuffer.wrap(
-                KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(decodeColumns(keyIndex.getKeyColumns())))));
+        if (isSpilled()) {
+            // A search for duplicate keys holds the indexes of all chunks.
+            SpilledRows.requireFreeMemory();
+        }
+        byte[] content = KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(decodeColumns(keyIndex.getKeyColumns())));
+        if (isSpilled()) {
+            SpilledRows.chargeUntilCollected(content, content.length);
+        }
+        return new KeyIndex(ByteBuffer.wrap(content));
     }
 
     @Override

@@ -1,6 +1,9 @@
 package io.wharf.table.state;
 
+import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.partial.PartialRow;
+import io.wharf.table.write.UploadScope;
 import java.util.Collection;
 import java.util.Collections;
 
@@ -8,7 +11,8 @@ import java.util.Collections;
  * The next row id of each {@link RowIdSpace} of one table.
  *
  * @param endFinalPartialId an update replaces a partial row with a lower id by a complete one, and so releases its base
- * @param minBaseVersion no new partial file may take its bases from an older version, whose files may hold erased values
+ * @param minBaseVersion no new partial file may take its bases from an older version, whose files may hold erased values. An update
+ *     replaces a row of an older partial file by a complete one
  */
 public record RowIdCounters(
         long nextInlineId,
@@ -72,7 +76,28 @@ public record RowIdCounters(
         return !baseVersions.isEmpty() && Collections.min(baseVersions) < minBaseVersion;
     }
 
-    public boolean isFinalPartialId(long rowId) {
-        return rowId >= RowIdSpace.PARTIAL.firstId && rowId < endFinalPartialId;
+    /** Returns whether the uncommitted {@code row} must be completed, because the partial row that it replaces may not pass its base on. */
+    public boolean replacesFinalRow(PartialRow row) {
+        long rowId = row.replacedRowId();
+        if (!row.base().isPartial()) {
+            return false;
+        }
+        return (rowId >= RowIdSpace.PARTIAL.firstId && rowId < endFinalPartialId)
+                || (minBaseVersion > 0
+                        && rowId != PartialRow.NO_ROW_ID
+                        && row.base() instanceof DataFile file
+                        && UploadScope.findKeyVersion(file.getObjectKey()).orElseThrow() < minBaseVersion);
+    }
+
+    /** Returns these counters with the limits of {@code source} on the bases of new partial rows. */
+    public RowIdCounters withBaseLimits(RowIdCounters source) {
+        return new RowIdCounters(
+                nextInlineId,
+                nextUpdatedId,
+                nextPartialId,
+                nextBulkId,
+                nextStagedId,
+                source.endFinalPartialId,
+                source.minBaseVersion);
     }
 }

@@ -73,10 +73,14 @@ final class SpilledRows {
         }
         ColumnVector vector =
                 RowBatchEncoding.decodeRows(content, List.of(type)).getColumn(0);
-        long sizeBytes = vector.getSizeBytes();
-        RELOADED_ROWS.addBytes(sizeBytes);
-        CLEANER.register(vector, () -> RELOADED_ROWS.addBytes(-sizeBytes));
+        chargeUntilCollected(vector, vector.getSizeBytes());
         return vector;
+    }
+
+    /** Counts {@code copy}, which was made from spilled rows, for as long as it is in the heap. */
+    static void chargeUntilCollected(Object copy, long sizeBytes) {
+        RELOADED_ROWS.addBytes(sizeBytes);
+        CLEANER.register(copy, () -> RELOADED_ROWS.addBytes(-sizeBytes));
     }
 
     private static long computeChecksum(ByteString content) {

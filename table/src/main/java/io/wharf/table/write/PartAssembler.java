@@ -23,6 +23,7 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.state.TableSubsets;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ public final class PartAssembler {
     private final Map<Integer, List<TableSegment>> segmentsByPartIndex = new HashMap<>();
 
     /** Uploaded copies of in-memory rows, which would otherwise travel in every request that reads them. */
-    private final Map<ChunkKey, StoredFile> storedChunks = new ConcurrentHashMap<>();
+    private final Map<ChunkKey, List<StoredFile>> storedChunks = new ConcurrentHashMap<>();
 
     private TableState masked;
     private TableState staged;
@@ -73,27 +74,58 @@ public final class PartAssembler {
                 .map(MemoryChunk.class::cast)
                 .toList();
         try (DataFileWriter writer = new DataFileWriter(scope, table)) {
+            List<Integer> endIndexes = new ArrayList<>();
             for (MemoryChunk chunk : chunks) {
                 chunk.findRowsWithFileBases()
                         .ifPresentOrElse(
                                 writer::appendPartialRows,
-                                () -> writer.appendRows(chunk.selectColumns(table.columns())));
+                                () -> writer.appendStream(chunk.readColumns(table.columns())));
                 writer.endFile();
+                endIndexes.add(writer.getFileCount());
             }
             List<DataFileDescriptor> files = writer.finishFiles();
-            Verify.verify(
-                    files.size() == chunks.size(), "%s chunks were stored as %s files", chunks.size(), files.size());
             for (int index = 0; index < chunks.size(); index++) {
-                MemoryChunk chunk = chunks.get(index);
                 storedChunks.put(
-                        new ChunkKey(table.id(), chunk),
-                        new StoredFile(
-                                scope.storage(),
-                                files.get(index),
-                                chunk.getRowIds(),
-                                ColumnLists.listKeyColumns(table)));
+                        new ChunkKey(table.id(), chunks.get(index)),
+                        assignRowIds(
+                                table,
+                                chunks.get(index),
+                                files.subList(index == 0 ? 0 : endIndexes.get(index - 1), endIndexes.get(index))));
             }
         }
+    }
+
+    /** A chunk with large inherited or missing values needs several files. */
+    private List<StoredFile> assignRowIds(TableDefinition table, MemoryChunk chunk, List<DataFileDescriptor> files) {
+        List<StoredFile> copies = new ArrayList<>();
+        int rowCount = 0;
+        for (DataFileDescriptor file : files) {
+            copies.add(new StoredFile(
+                    scope.storage(),
+                    file,
+                    RowIdSet.createRange(chunk.getFirstRowId() + rowCount, file.getRowCount()),
+                    ColumnLists.listKeyColumns(table)));
+            rowCount += file.getRowCount();
+        }
+        Verify.verify(rowCount == chunk.getRowCount(), "%s of %s rows were stored", rowCount, chunk.getRowCount());
+        return copies;
+    }
+
+    /** Returns the uploaded copies of {@code segment} with their parts of its mask, or itself if it has none. */
+    private List<Segment> listCopies(TableDefinition table, Segment segment) {
+        List<StoredFile> files = storedChunks.get(new ChunkKey(table.id(), segment.data()));
+        if (files == null) {
+            return List.of(segment);
+        }
+        return files.stream()
+                .map(file -> new Segment(
+                        file,
+                        ((PagedMask) segment.deletions())
+                                .sliceMask(
+                                        (int) (file.getFirstRowId()
+                                                - segment.data().getFirstRowId()),
+                                        file.getRowCount())))
+                .toList();
     }
 
     /** Does {@link TableSubsets#encodeSubset}, with the uploaded copies of in-memory rows. */
@@ -101,10 +133,7 @@ public final class PartAssembler {
         return TableSubsets.encodeSubset(
                 table,
                 segments.stream()
-                        .map(segment -> {
-                            StoredFile file = storedChunks.get(new ChunkKey(table.id(), segment.data()));
-                            return file == null ? segment : new Segment(file, segment.deletions());
-                        })
+                        .flatMap(segment -> listCopies(table, segment).stream())
                         .toList());
     }
 
@@ -151,9 +180,10 @@ public final class PartAssembler {
         TableSegment chunk = staged.findLastChunk(RowIdSpace.STAGED);
         if (chunk != null && filesByPartIndex.values().stream().anyMatch(files -> !files.isEmpty())) {
             storeMemoryRows(staged.getDefinition(), List.of(chunk.asSegment()));
-            staged = staged.withTree(staged.getTree()
-                    .putSegment(chunk.withRows(Objects.requireNonNull(storedChunks.get(new ChunkKey(
-                            staged.getDefinition().id(), chunk.asSegment().data()))))));
+            for (Segment copy : listCopies(staged.getDefinition(), chunk.asSegment())) {
+                staged = staged.withTree(staged.getTree()
+                        .putSegment(new TableSegment((StoredFile) copy.data(), (PagedMask) copy.deletions())));
+            }
         }
         filesByPartIndex.forEach((partIndex, files) -> {
             long firstAddress = staged.getCounters().nextStagedId();

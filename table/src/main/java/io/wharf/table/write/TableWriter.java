@@ -160,8 +160,7 @@ public final class TableWriter implements AutoCloseable {
         ParquetFiles.checkWritable(update.getStoredValues());
         ConstraintChecks.checkClusterFormat(update.getStoredValues(), storage.getClusterFormat());
         fileWriter.appendPartialRows(fileWriter.completeRows(
-                update.getRows(),
-                row -> row.base().isPartial() && original.getCounters().isFinalPartialId(row.replacedRowId())));
+                update.getRows(), row -> original.getCounters().replacesFinalRow(row)));
         rowCountChange += rowIndexes.length;
         hasPartialRows = true;
     }

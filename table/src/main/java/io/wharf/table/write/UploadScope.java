@@ -1,9 +1,11 @@
 package io.wharf.table.write;
 
+import com.google.common.primitives.Longs;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
@@ -13,6 +15,8 @@ import java.util.UUID;
  * @param inlineFactor multiplies the limits on the inline rows and deletes of all statements together
  */
 public record UploadScope(TableStorage storage, String databasePrefix, long version, int inlineFactor) {
+    public static final int VERSION_DIGITS = 20;
+
     public UploadScope(TableStorage storage, String databasePrefix, long version) {
         this(storage, databasePrefix, version, 1);
     }
@@ -23,6 +27,13 @@ public record UploadScope(TableStorage storage, String databasePrefix, long vers
 
     public String createDataKey(String extension) {
         return createKey("data", extension);
+    }
+
+    /** Returns the version with which the name of an uploaded object or a log entry starts. */
+    public static OptionalLong findKeyVersion(String key) {
+        int start = key.lastIndexOf('/') + 1;
+        Long version = Longs.tryParse(key.substring(start, Math.min(key.length(), start + VERSION_DIGITS)));
+        return version == null ? OptionalLong.empty() : OptionalLong.of(version);
     }
 
     void announceUploads(TableWrite.Builder write) {

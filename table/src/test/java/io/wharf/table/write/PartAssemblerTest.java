@@ -6,17 +6,49 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
 import io.wharf.table.TestDatabase;
+import io.wharf.table.state.TableSubsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PartAssemblerTest {
+    @Test
+    void chunkWithLargeValuesBecomesSeveralFiles(@TempDir Path directory) throws InvalidProtocolBufferException {
+        try (TestDatabase database = new TestDatabase(directory)) {
+            TableDefinition narrow = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+            database.createTable(narrow);
+            for (int firstKey = 0; firstKey < 120; firstKey += 30) {
+                database.commitRows(LongStream.range(firstKey, firstKey + 30));
+            }
+            database.commitWorkspace(TestDatabase.deleteKeys(database.beginTransaction(), LongStream.of(5, 100)));
+            List<ColumnDefinition> columns = new ArrayList<>(narrow.columns());
+            columns.add(new ColumnDefinition(2, "terms", SqlType.TEXT, false).withMissingValueText("x".repeat(50_000)));
+            TableDefinition table = new TableDefinition(TABLE_ID, "public", "t", columns, List.of(0), 3);
+            database.commitWorkspace(
+                    database.beginTransaction().applySchemaChanges(List.of(new SchemaChange.AlterRelation(table))));
+
+            PartAssembler assembler = new PartAssembler(database.beginTransaction(), TABLE_ID);
+            List<Segment> segments = database.head.getTable(TABLE_ID).getSegments();
+            assembler.storeMemoryRows(table, segments);
+            DatabaseSnapshot copy =
+                    TableSubsets.decodeSnapshot(database.storage, List.of(assembler.encodeSubset(table, segments)));
+
+            assertThat(copy.getTable(TABLE_ID).getSegments()).hasSizeGreaterThan(segments.size());
+            assertThat(database.scanTable(copy)).hasSize(118).isEqualTo(database.scanTable(database.head));
+        }
+    }
+
     @Test
     void partsUploadUnderCoordinatorsLease(@TempDir Path directory) throws InvalidProtocolBufferException {
         try (TestDatabase database = new TestDatabase(directory)) {
