@@ -9,3 +9,17 @@ INSERT INTO numbered (n) SELECT DISTINCT ON (n % 5) n FROM source WHERE n <= 20 
 INSERT INTO numbered (n) SELECT n FROM source WHERE n <= 5 UNION SELECT 9 ORDER BY 1 DESC;
 INSERT INTO numbered (n) SELECT * FROM (SELECT n FROM source WHERE n <= 20 ORDER BY label DESC) s;
 SELECT rank() OVER (ORDER BY id), n FROM numbered;
+-- A lateral item runs for each outer row, even if no column that is read depends on that row.
+CREATE TABLE outer_rows AS SELECT i AS id, nullif(i % 3, 0) AS kind FROM generate_series(1, 50) i;
+CREATE SEQUENCE tickets;
+CREATE FUNCTION issue_ticket(id int) RETURNS TABLE (outer_id int, number bigint) LANGUAGE sql AS $$ SELECT id, nextval('tickets') $$;
+CREATE FUNCTION issue_tickets(ignored int) RETURNS SETOF bigint LANGUAGE sql AS $$ VALUES (nextval('tickets')), (nextval('tickets')) $$;
+SELECT count(*), count(DISTINCT t.number) FROM outer_rows o, issue_ticket(o.id) t;
+SELECT count(*), count(DISTINCT t.number) FROM outer_rows o LEFT JOIN issue_ticket(o.id) t ON t.number > 0;
+SELECT count(*), count(DISTINCT t) FROM outer_rows o, issue_tickets(o.id) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, LATERAL (SELECT o.kind, gen_random_uuid() AS u) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, LATERAL (SELECT gen_random_uuid() AS u FROM (SELECT o.kind OFFSET 0) s) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o LEFT JOIN LATERAL (SELECT o.id, o.kind, gen_random_uuid() AS u FROM generate_series(1, 2)) t ON true;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, outer_rows p, LATERAL (SELECT o.kind, p.kind, gen_random_uuid() AS u) t;
+CREATE TABLE issued (id int, number bigint PRIMARY KEY);
+INSERT INTO issued SELECT o.id, t.number FROM outer_rows o, issue_ticket(o.id) t;

@@ -86,10 +86,13 @@ final class FromBinder {
             case TableSyntax.DerivedTable derived -> {
                 BoundQuery query = QueryBinder.bindQuery(
                         context, derived.query(), derived.lateral() ? outer.createChild(preceding) : outer);
-                yield nameQuery(
+                Source source = nameQuery(
                         query,
                         derived.alias(),
                         UNNAMED_PREFIX + preceding.relations().size());
+                yield derived.lateral()
+                        ? new Source(VolatileCorrelation.correlateSubquery(source.plan()), source.namespace())
+                        : source;
             }
             case TableSyntax.FunctionTable function -> bindFunctionTable(function, preceding);
             case TableSyntax.JsonRecords records -> {
@@ -273,7 +276,7 @@ final class FromBinder {
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;
         if (match != null && match.returnsSet()) {
-            plan = functions.expandSet(match, table.withOrdinality());
+            plan = VolatileCorrelation.correlateFunction(functions.expandSet(match, table.withOrdinality()), match.arguments().values());
             names = new ArrayList<>(Lists.transform(
                     match.function().results(), result -> result.name().isEmpty() ? name : result.name()));
         } else if (match == null && FunctionCatalog.isTableFunction(name)) {

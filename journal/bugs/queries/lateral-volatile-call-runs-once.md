@@ -1,0 +1,16 @@
+# A lateral item gave all rows one `nextval` or uuid
+
+**Found by** a model-run tester of schema objects.
+
+**Symptom.** `INSERT ... SELECT o.id, t.number FROM orders o, issue_ticket(o.id) t` stored one number for all orders. `LATERAL (SELECT o.id, gen_random_uuid())` did the same, on both executors.
+
+**Cause.** The executors decide whether an item is correlated after its unused columns have been pruned. A function that ignores its argument was never correlated.
+
+**Fix.** When a lateral subquery or a set-returning SQL function is bound, `VolatileCorrelation` guards each volatile value by a condition on the outer row that is always true. So the reference lasts as long as the value.
+
+A first version did so for every subquery in `FROM`. Inside a scalar subquery, PostgreSQL itself prunes the reference and runs the call once, so that is unchanged. PostgreSQL also reuses the sort of
+`LATERAL (SELECT o.id, ... ORDER BY random() LIMIT 1)` if `o.id` is not read; Wharf sorts for each row.
+
+**Cost.** Such items run for each outer row, on the general executor.
+
+**Test.** The last section of `volatile_order.sql` in `DifferentialTest`.
