@@ -120,6 +120,19 @@ class LockTest extends AccessTestBase {
         first.expectError("LOCK accounts IN ROW EXCLUSIVE MODE", "42501");
     }
 
+    /** Another session reads the snapshot, as {@code pg_dump --snapshot} does before a job deletes what it has archived. */
+    @Test
+    void transactionThatExportedItsSnapshotDoesNotCatchUp() {
+        local.execute("BEGIN");
+        local.execute("SELECT pg_export_snapshot()");
+        remote.execute("UPDATE accounts SET balance = 7 WHERE id = 1");
+
+        local.expectError("DELETE FROM accounts WHERE id < 100; COMMIT", "40001");
+
+        assertThat(remote.queryValue("SELECT balance FROM accounts WHERE id = 1"))
+                .isEqualTo("7");
+    }
+
     @Test
     void exportedSnapshotIsImportableUntilItsTransactionEnds() {
         local.execute("BEGIN");

@@ -238,6 +238,8 @@ public final class Transaction {
         if (!savedChanges.isEmpty()) {
             throw new WharfException(SqlState.ACTIVE_SQL_TRANSACTION, "cannot export a snapshot from a subtransaction");
         }
+        // Other sessions read the snapshot on this transaction's behalf, and their results cannot be compared.
+        disableCatchUp("exported its snapshot");
         snapshotExported = true;
         renewsSnapshot = false;
         return getBase().getVersion();

@@ -276,7 +276,9 @@ final class FromBinder {
         List<String> names = new ArrayList<>(List.of(name));
         Plan plan;
         if (match != null && match.returnsSet()) {
-            plan = VolatileCorrelation.correlateFunction(functions.expandSet(match, table.withOrdinality()), match.arguments().values());
+            plan = VolatileCorrelation.correlateFunction(
+                    functions.expandSet(match, table.withOrdinality()),
+                    match.arguments().values());
             names = new ArrayList<>(Lists.transform(
                     match.function().results(), result -> result.name().isEmpty() ? name : result.name()));
         } else if (match == null && FunctionCatalog.isTableFunction(name)) {
