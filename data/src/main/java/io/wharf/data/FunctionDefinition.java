@@ -5,8 +5,11 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A function in the language SQL, which the binder expands on each call. The names of the enum constants are stored.
@@ -14,6 +17,7 @@ import java.util.stream.Collectors;
  * @param parameters an unnamed one has an empty name
  * @param results the columns of RETURNS TABLE, or else one without a name
  * @param searchPath the permanent schemas of SET search_path, or else of the creator's search path
+ * @param resolution null if a body in a string has no SET search_path, if an earlier release stored the function, or if its body named a missing object
  */
 public record FunctionDefinition(
         long id,
@@ -24,8 +28,37 @@ public record FunctionDefinition(
         Set<Attribute> attributes,
         String bodySql,
         List<String> searchPath,
-        Map<Integer, String> comments)
+        Map<Integer, String> comments,
+        @Nullable Resolution resolution)
         implements UserObject {
+    /**
+     * What the names of a body mean. Earlier releases ignore it.
+     *
+     * @param sql the body, with {@link ObjectReferences} in place of the names of functions and types
+     */
+    public record Resolution(Kind kind, String sql, List<ViewDefinition.Dependency> dependencies) {
+        public static final Resolution AT_CALL = new Resolution(Kind.AT_CALL, "", List.of());
+
+        /** The names are stored. */
+        public enum Kind {
+            /** Each call resolves the names of a body in a string. */
+            AT_CALL,
+            /** The body was written with RETURN or BEGIN ATOMIC, and the function depends on what it names. */
+            AT_CREATION,
+            /** A later statement has resolved the body. Dropping what it names removes the resolution. */
+            INFERRED
+        }
+
+        /** Returns the ids of the relations, functions and types that the body names. */
+        public List<Long> listIds() {
+            return Stream.concat(
+                            dependencies.stream().map(ViewDefinition.Dependency::relationId),
+                            ObjectReferences.streamIds(sql))
+                    .distinct()
+                    .toList();
+        }
+    }
+
     public enum Attribute {
         RETURNS_SET,
         STRICT,
@@ -62,18 +95,72 @@ public record FunctionDefinition(
     @Override
     public FunctionDefinition withComments(Map<Integer, String> newComments) {
         return new FunctionDefinition(
-                id, schemaName, functionName, parameters, results, attributes, bodySql, searchPath, newComments);
+                id,
+                schemaName,
+                functionName,
+                parameters,
+                results,
+                attributes,
+                bodySql,
+                searchPath,
+                newComments,
+                resolution);
     }
 
     /** {@code newName} has no parameter types. */
     @Override
     public FunctionDefinition withName(String newSchemaName, String newName) {
         return new FunctionDefinition(
-                id, newSchemaName, newName, parameters, results, attributes, bodySql, searchPath, comments);
+                id, newSchemaName, newName, parameters, results, attributes, bodySql, searchPath, comments, resolution);
     }
 
     public FunctionDefinition withBodySql(String newSql) {
         return new FunctionDefinition(
-                id, schemaName, functionName, parameters, results, attributes, newSql, searchPath, comments);
+                id,
+                schemaName,
+                functionName,
+                parameters,
+                results,
+                attributes,
+                newSql,
+                searchPath,
+                comments,
+                resolution);
+    }
+
+    public FunctionDefinition withSearchPath(List<String> newPath) {
+        return new FunctionDefinition(
+                id, schemaName, functionName, parameters, results, attributes, bodySql, newPath, comments, resolution);
+    }
+
+    public FunctionDefinition withResolution(@Nullable Resolution newResolution) {
+        return new FunctionDefinition(
+                id,
+                schemaName,
+                functionName,
+                parameters,
+                results,
+                attributes,
+                bodySql,
+                searchPath,
+                comments,
+                newResolution);
+    }
+
+    /** Returns the resolution, unless each call resolves the names of the body. */
+    public Optional<Resolution> findFixedNames() {
+        return Optional.ofNullable(resolution).filter(names -> names.kind != Resolution.Kind.AT_CALL);
+    }
+
+    /** Returns the text whose references keep their objects from being dropped. */
+    public String getDependentSql() {
+        return resolution != null && resolution.kind == Resolution.Kind.AT_CREATION ? resolution.sql : bodySql;
+    }
+
+    @Override
+    public List<ViewDefinition.Dependency> listSources() {
+        return resolution != null && resolution.kind == Resolution.Kind.AT_CREATION
+                ? resolution.dependencies
+                : List.of();
     }
 }

@@ -72,7 +72,7 @@ public final class ObjectReferences {
         Stream<String> texts = switch (relation.describeAsView()) {
             case SequenceDefinition _ -> Stream.empty();
             case ViewDefinition view -> Stream.of(view.querySql());
-            case FunctionDefinition function -> Stream.of(function.bodySql());
+            case FunctionDefinition function -> Stream.of(function.getDependentSql());
             case TypeDefinition type ->
                 Stream.concat(type.labels().stream(), type.checks().stream().map(CheckConstraint::sql));
             case TableDefinition table ->
@@ -85,6 +85,10 @@ public final class ObjectReferences {
                 streamColumns(relation)
                         .flatMap(column -> Stream.concat(
                                 Stream.ofNullable(column.defaultSql()), Stream.ofNullable(column.missingValueText()))));
+    }
+
+    public static Stream<String> streamPolicyTexts(SchemaCatalog catalog, RelationDefinition table) {
+        return catalog.getRowSecurity(table.id()).policies().stream().flatMap(RowPolicy::streamTexts);
     }
 
     public static Stream<ColumnDefinition> streamColumns(RelationDefinition relation) {

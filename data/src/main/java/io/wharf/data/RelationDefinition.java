@@ -28,4 +28,13 @@ public sealed interface RelationDefinition permits TableDefinition, ViewDefiniti
     default RelationDefinition describeAsView() {
         return this;
     }
+
+    /** Returns the relations that the query of this view, materialized view or function reads, and that only CASCADE can drop. */
+    default List<ViewDefinition.Dependency> listSources() {
+        return describeAsView() instanceof ViewDefinition view ? view.dependencies() : List.of();
+    }
+
+    default boolean readsRelation(long relationId) {
+        return listSources().stream().anyMatch(dependency -> dependency.relationId() == relationId);
+    }
 }

@@ -40,14 +40,18 @@ public record RowPolicy(
                 .toList();
     }
 
-    /** Returns whether a used relation or column is absent from {@code newRelations}, or has another type than in {@code previous}. */
+    /** Returns whether a used relation, column, function or type is absent from {@code newRelations}, or has another type than in {@code previous}. */
     public boolean losesDependency(SchemaCatalog previous, LongFunction<Optional<RelationDefinition>> newRelations) {
-        return listDependencies().stream()
-                .anyMatch(dependency -> newRelations
-                        .apply(dependency.relationId())
-                        .filter(relation -> dependency.hasSameUsedColumns(
-                                previous.findRelation(relation.id()).orElse(relation), relation))
-                        .isEmpty());
+        return streamTexts()
+                        .flatMap(ObjectReferences::streamIds)
+                        .anyMatch(id -> previous.findRelation(id).isPresent()
+                                && newRelations.apply(id).isEmpty())
+                || listDependencies().stream()
+                        .anyMatch(dependency -> newRelations
+                                .apply(dependency.relationId())
+                                .filter(relation -> dependency.hasSameUsedColumns(
+                                        previous.findRelation(relation.id()).orElse(relation), relation))
+                                .isEmpty());
     }
 
     public RowPolicy withRoleIds(Set<String> newRoleIds) {

@@ -171,6 +171,68 @@ class DumpTest {
     CREATE MATERIALIZED VIEW cached_rates AS SELECT rate, read_rate() FROM all_rates""", "TABLE cached_rates", "3|3");
     }
 
+    @Test
+    void callsKeepTheirOverloadsAndDefaultNames() {
+        assertRestoredAnswer("""
+                CREATE FUNCTION fee(amount numeric) RETURNS numeric IMMUTABLE RETURN amount / 2;
+                CREATE FUNCTION list_ids() RETURNS TABLE (id int) LANGUAGE sql AS 'SELECT 1';
+                CREATE TYPE mood AS ENUM ('sad');
+                CREATE TABLE charges (amount int, charged numeric(8, 2) GENERATED ALWAYS AS (fee(amount)) STORED);
+                INSERT INTO charges VALUES (5);
+                CREATE VIEW totals AS SELECT fee(amount => fee(public.charges.amount)::int)::float8, list_ids.id, 'sad'::mood FROM public.charges, list_ids();
+                CREATE FUNCTION fee(amount int) RETURNS numeric IMMUTABLE RETURN amount / 2;
+                ALTER FUNCTION list_ids RENAME TO select_ids;
+                ALTER TYPE mood RENAME TO feeling;
+                CREATE POLICY positive ON charges USING (public.charges.amount > 0);
+                CREATE SCHEMA moved;
+                ALTER TABLE charges SET SCHEMA moved""", "SELECT charged, fee, id, mood FROM moved.charges, totals", "2.50|1.5|1|sad");
+    }
+
+    @Test
+    void domainsKeepTheirSequencesAndFunctions() {
+        assertRestoredAnswer("""
+                CREATE SEQUENCE numbers;
+                CREATE DOMAIN number AS bigint DEFAULT nextval('numbers');
+                CREATE FUNCTION normalize_code(code text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim(code)';
+                CREATE FUNCTION is_valid(code text) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT length(public.normalize_code(code)) > 0';
+                CREATE DOMAIN code AS text CHECK (is_valid(VALUE));
+                CREATE TABLE items (id number, code code)""", "INSERT INTO items (code) VALUES ('a') RETURNING id", "1");
+    }
+
+    @Test
+    void partitionsKeepTheirSerialDefaultsAndConstraints() {
+        assertRestoredAnswer("""
+                CREATE TABLE shipment_status_events (
+                    id serial, tracking_code text, event_type text, created_on date, UNIQUE (tracking_code, event_type, created_on)) PARTITION BY RANGE (created_on);
+                CREATE TABLE shipment_status_events_2024_01 PARTITION OF shipment_status_events FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
+                CREATE TABLE shipment_status_events_2024_02 PARTITION OF shipment_status_events FOR VALUES FROM ('2024-02-01') TO ('2024-03-01')""", """
+                INSERT INTO shipment_status_events_2024_02 VALUES (DEFAULT, 'a', 'sent', '2024-02-02'), (DEFAULT, 'a', 'sent', '2024-02-02') ON CONFLICT DO NOTHING;
+                SELECT count(id) FROM shipment_status_events""", "1");
+    }
+
+    @Test
+    void insertPrivilegeStillCoversASerialColumn() {
+        assertRestoredAnswer(
+                "CREATE TABLE notes (id serial, note text); GRANT INSERT ON notes TO dump_owner",
+                "SET ROLE dump_owner; INSERT INTO notes (note) VALUES ('a'); RESET ROLE; SELECT id FROM notes",
+                "1");
+    }
+
+    @Test
+    void policiesIgnoreTemporaryTablesAndLaterColumns() {
+        assertRestoredAnswer(
+                """
+                CREATE TABLE members AS SELECT 1 AS tenant_id;
+                CREATE FUNCTION is_member(tenant int) RETURNS bool STABLE RETURN EXISTS (SELECT FROM members WHERE tenant_id = tenant);
+                CREATE FUNCTION read_with_path() RETURNS int LANGUAGE sql STABLE SET search_path = public, pg_temp AS 'SELECT tenant_id FROM members';
+                CREATE FUNCTION read_without_path() RETURNS int LANGUAGE sql STABLE AS 'SELECT tenant_id FROM members';
+                CREATE TABLE orders AS SELECT generate_series(1, 2) AS tenant_id;
+                ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON orders USING (is_member(tenant_id) OR tenant_id IN (read_with_path(), read_without_path()));
+                GRANT SELECT ON orders, members TO dump_owner;
+                ALTER TABLE members ADD tenant int DEFAULT 1""", "SET ROLE dump_owner; CREATE TEMPORARY TABLE members AS SELECT 2 AS tenant_id; TABLE orders", "1");
+    }
+
     /** Runs {@code definitionSql} in Wharf, and {@code querySql} in a restore of its dump on each server. */
     private static void assertRestoredAnswer(String definitionSql, String querySql, String expectedRow) {
         Target source = wharfSource.createDatabase();

@@ -277,8 +277,7 @@ final class AccessEditPlanner {
         for (boolean extended = edit.cascade(); extended; ) {
             extended = relationIds.addAll(catalog.getRelations().stream()
                     .filter(relation -> schemaNames.contains(relation.schemaName())
-                            || (relation.describeAsView() instanceof ViewDefinition view
-                                    && view.dependencyIds().stream().anyMatch(relationIds::contains)))
+                            || relationIds.stream().anyMatch(relation::readsRelation))
                     .map(RelationDefinition::id)
                     .toList());
         }

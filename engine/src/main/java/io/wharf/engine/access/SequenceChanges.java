@@ -3,6 +3,9 @@ package io.wharf.engine.access;
 import com.google.common.collect.Iterables;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
@@ -159,6 +162,16 @@ final class SequenceChanges {
     private void rejectDependentDefaults() {
         if (removedSequencesById.isEmpty()) {
             return;
+        }
+        for (FunctionDefinition function : Iterables.filter(catalog.getRelations(), FunctionDefinition.class)) {
+            if (!replacementsById.containsKey(function.id())
+                    && SequenceReferences.listIds(function).stream().anyMatch(removedSequencesById::containsKey)) {
+                throw new WharfException(
+                                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                                "cannot drop a sequence because function \"%s\" uses it"
+                                        .formatted(function.functionName()))
+                        .withHint("Drop the function first.");
+            }
         }
         catalog.getRelations().stream()
                 .flatMap(relation -> replacementsById.getOrDefault(relation.id(), Optional.of(relation)).stream())

@@ -1,12 +1,17 @@
 package io.wharf.engine.session;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.SessionDefault;
+import io.wharf.data.AccessList;
+import io.wharf.data.Identity;
+import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Securable;
@@ -25,10 +30,12 @@ import io.wharf.table.index.IndexReader;
 import io.wharf.table.index.IndexSize;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -174,7 +181,36 @@ final class SessionInformation implements ClusterInformation {
 
     @Override
     public Ownership getRelationOwnership(RelationDefinition relation) {
-        return privileges.describeOwnership(access.getDatabase().getRelation(snapshot.getCatalog(), relation));
+        Securable object = access.getDatabase().getRelation(snapshot.getCatalog(), relation);
+        return privileges.describeOwnership(
+                relation instanceof SequenceDefinition sequence ? addSerialGrants(object, sequence) : object);
+    }
+
+    /** INSERT on a serial column includes the use of its sequence. A dump has a plain sequence instead, which needs USAGE. */
+    private Securable addSerialGrants(Securable object, SequenceDefinition sequence) {
+        SchemaCatalog catalog = snapshot.getCatalog();
+        if (!sequence.implicit()
+                || !(sequence.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId))
+                || !(catalog.findRelation(tableId).orElse(null) instanceof TableDefinition table)
+                || table.findIdentity(table.getColumnById(columnId))
+                                .orElseThrow()
+                                .kind()
+                        != Identity.Kind.SERIAL) {
+            return object;
+        }
+        AccessList tableList = access.getDatabase().getRelation(catalog, table).getAccessList(policy);
+        Set<String> grantees = new HashSet<>(
+                Maps.filterValues(tableList.privilegesByGrantee(), held -> held.contains(Privilege.INSERT))
+                        .keySet());
+        tableList.getColumnGrants().stream()
+                .filter(grant -> grant.privilege() == Privilege.INSERT)
+                .forEach(grant -> grantees.add(grant.grantee()));
+        grantees.remove(tableList.owner());
+        AccessList list = object.getAccessList(policy);
+        for (String grantee : grantees) {
+            list = list.grantPrivileges(grantee, Set.of(Privilege.USAGE), Set.of());
+        }
+        return new Securable(object.kind(), object.name(), object.key(), object.databaseKey(), list, object.relation());
     }
 
     @Override

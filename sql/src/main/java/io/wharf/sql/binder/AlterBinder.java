@@ -154,7 +154,7 @@ final class AlterBinder {
                 case SchemaSyntax.SetExpression set -> {
                     builder.setExpression(set.columnName(), set.clause());
                     if (set.clause() != null) {
-                        typeChanges.requireRewrite();
+                        typeChanges.recomputeColumn(builder.getColumn(set.columnName()));
                     }
                 }
                 case SchemaSyntax.AddIdentity add -> builder.convertToIdentity(add.columnName(), add.clause());
@@ -216,8 +216,8 @@ final class AlterBinder {
         if (!views.isEmpty()) {
             throw new WharfException(
                             SqlState.FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by a view or rule")
-                    .withDetail("View %s depends on column \"%s\"."
-                            .formatted(views.getFirst().name(), column.name()));
+                    .withDetail("The %s depends on column \"%s\"."
+                            .formatted(DropBinder.describeRelation(views.getFirst()), column.name()));
         }
     }
 
@@ -312,11 +312,10 @@ final class AlterBinder {
 
     private List<RelationDefinition> listViewsUsingColumn(TableDefinition table, int columnId) {
         return catalog.getRelations().stream()
-                .filter(relation -> relation.describeAsView() instanceof ViewDefinition view
-                        && view.dependencies().stream()
-                                .anyMatch(dependency -> dependency.relationId() == table.id()
-                                        && dependency.columns().stream()
-                                                .anyMatch(column -> column.id() == columnId && column.used())))
+                .filter(relation -> relation.listSources().stream()
+                        .anyMatch(dependency -> dependency.relationId() == table.id()
+                                && dependency.columns().stream()
+                                        .anyMatch(column -> column.id() == columnId && column.used())))
                 .toList();
     }
 

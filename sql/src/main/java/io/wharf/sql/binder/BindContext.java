@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,7 @@ final class BindContext {
     private final RepeatedSubqueries repeatedSubqueries = new RepeatedSubqueries();
     private final ZonedLiterals zonedLiterals;
     private @Nullable ZonedLiterals bodyLiterals;
+    private @Nullable ZonedLiterals bodyNames;
     private @Nullable String source;
     private @Nullable Map<Integer, SqlType> literalTypes;
     private long remainingNodeCount;
@@ -448,7 +450,18 @@ final class BindContext {
 
     /** Stored text names types and functions only by their ids. */
     UserObjectNames getObjectNames() {
-        return new UserObjectNames(environment.catalog(), isInStoredText() ? List.of() : getSearchPath());
+        return new UserObjectNames(
+                environment.catalog(), isInStoredText() || findFixedNames().isPresent() ? List.of() : getSearchPath());
+    }
+
+    /** Returns what the names of the current text mean, if that is a resolved body. */
+    Optional<FunctionDefinition.Resolution> findFixedNames() {
+        return isInFunction() && !isInStoredText() ? expandedFunctions.getLast().findFixedNames() : Optional.empty();
+    }
+
+    /** Returns whether the current text is a body with a search path of its own. */
+    boolean hasBodySearchPath() {
+        return bodySearchPath != null && !isInStoredText();
     }
 
     List<String> getSearchPath() {
@@ -537,5 +550,17 @@ final class BindContext {
 
     private @Nullable ZonedLiterals findBodyLiterals() {
         return expandedFunctions.size() == 1 && !isInStoredText() ? bodyLiterals : null;
+    }
+
+    /** Starts a recording of the functions and types that the body of the outermost function names. */
+    ZonedLiterals recordBodyNames() {
+        bodyNames = new ZonedLiterals(environment.literalTimeZone());
+        return bodyNames;
+    }
+
+    /** Returns the recording of {@link #recordBodyNames}, if the current text is that body. */
+    @Nullable
+    ZonedLiterals findBodyNames() {
+        return expandedFunctions.size() == 1 && !isInStoredText() ? bodyNames : null;
     }
 }

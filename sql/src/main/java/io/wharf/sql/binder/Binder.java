@@ -148,8 +148,12 @@ public final class Binder {
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);
         };
-        return syntax instanceof SchemaSyntax && !(syntax instanceof SchemaSyntax.AddPartition)
-                ? new PartitionChanges(context).completeCommand(command)
+        return syntax instanceof SchemaSyntax
+                ? new FunctionBodies(context)
+                        .completeCommand(
+                                syntax instanceof SchemaSyntax.AddPartition
+                                        ? command
+                                        : new PartitionChanges(context).completeCommand(command))
                 : command;
     }
 

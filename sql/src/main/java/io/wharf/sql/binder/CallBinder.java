@@ -188,6 +188,9 @@ final class CallBinder {
             default -> {
                 List<Expression> arguments = coerceSubscripts(
                         name, binder.getWholeRows().bindArguments(name, call.arguments()), call.offset());
+                if (SequenceFunctions.NAMES.contains(name)) {
+                    arguments = new SequenceBinder(context).applyBodySearchPath(arguments, this);
+                }
                 CatalogCalls catalogCalls = new CatalogCalls(binder);
                 Expression result = createFunctionCall(
                         CatalogVectors.selectFunction(

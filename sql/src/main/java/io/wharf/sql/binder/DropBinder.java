@@ -158,7 +158,7 @@ final class DropBinder {
         if (drop.kind() == ObjectKind.SEQUENCE) {
             return new SequenceBinder(context)
                     .dropSequences(
-                            named.stream().map(SequenceDefinition.class::cast).toList(), drop.cascade());
+                            named.stream().map(SequenceDefinition.class::cast).toList(), drop.cascade(), notices);
         }
         for (RelationDefinition relation : List.copyOf(named)) {
             if (relation instanceof TableDefinition table && table.isPartitioned()) {
@@ -213,7 +213,6 @@ final class DropBinder {
         return source instanceof UserObject
                 ? getKind(relation) != ObjectKind.TABLE
                         && ObjectReferences.listIds(relation).contains(source.id())
-                : relation.describeAsView() instanceof ViewDefinition view
-                        && view.dependencyIds().contains(source.id());
+                : relation.readsRelation(source.id());
     }
 }

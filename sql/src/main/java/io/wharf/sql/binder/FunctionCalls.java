@@ -230,12 +230,12 @@ final class FunctionCalls {
                 .orElse(rows);
     }
 
-    /** A dump may create a view before the tables that its functions read. The stored view needs only the result types of a call. */
+    /** A dump may create a view or domain before the objects that its functions name. The stored text needs only the result types of a call. */
     private BoundQuery bindCalledBody(FunctionDefinition function, List<Expression> arguments) {
         try {
             return bindBody(context, function, arguments);
         } catch (WharfException error) {
-            if (!context.isDefinitionOnly() || error.getSqlState() != SqlState.UNDEFINED_TABLE) {
+            if (!context.isDefinitionOnly() || !ObjectBinder.DEFERRED_BODY_ERRORS.contains(error.getSqlState())) {
                 throw error;
             }
             return new BoundQuery(
@@ -247,20 +247,33 @@ final class FunctionCalls {
         }
     }
 
-    /** Binds the query of {@code function}, with the caller's privileges. */
-    static BoundQuery bindBody(BindContext context, FunctionDefinition function, List<Expression> arguments) {
+    /** Returns the arguments with which a body is bound that does not run. */
+    static List<Expression> createPlaceholders(FunctionDefinition function) {
+        return IntStream.range(0, function.parameters().size())
+                .<Expression>mapToObj(index -> new Expression.Parameter(
+                        function.parameters().get(index).type(), index))
+                .toList();
+    }
+
+    static Scope createParameterScope(FunctionDefinition function, List<Expression> arguments) {
         List<Field> fields = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
             fields.add(new Field("$" + (index + 1), arguments.get(index)));
             fields.add(new Field(function.parameters().get(index).name(), arguments.get(index)));
         }
-        List<ParsedStatement> statements = Parser.parseStatements(function.bodySql());
+        return Scope.EMPTY.createChild(Namespace.of(function.functionName(), fields));
+    }
+
+    /** Binds the query of {@code function}, with the caller's privileges. */
+    static BoundQuery bindBody(BindContext context, FunctionDefinition function, List<Expression> arguments) {
+        List<ParsedStatement> statements = Parser.parseStatements(function.findFixedNames()
+                .map(FunctionDefinition.Resolution::sql)
+                .orElse(function.bodySql()));
         if (statements.size() != 1 || !(statements.getFirst().syntax() instanceof QuerySyntax query)) {
             throw WharfException.createUnsupported("a function whose body is not one query");
         }
         return context.bindFunctionBody(function, () -> {
-            BoundQuery body = QueryBinder.bindQuery(
-                    context, query, Scope.EMPTY.createChild(Namespace.of(function.functionName(), fields)));
+            BoundQuery body = QueryBinder.bindQuery(context, query, createParameterScope(function, arguments));
             List<Expression> outputs = new ArrayList<>();
             for (ColumnDefinition result : function.results()) {
                 Expression output = body.outputs().size() != function.results().size()

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ForeignKey;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -14,6 +15,7 @@ import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Validates and computes the generated columns of {@code table}. */
 record GeneratedColumns(BindContext context, TableDefinition table) {
@@ -45,6 +47,14 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
         return context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset());
     }
 
+    /** Returns whether {@code column} is stored, and calls a function that can be replaced, so that equal inputs may give another value. */
+    static boolean mayChangeResult(ColumnDefinition column) {
+        return column.generation() == ColumnDefinition.Generation.STORED
+                && ObjectReferences.streamIds(Objects.requireNonNull(column.defaultSql()))
+                        .findAny()
+                        .isPresent();
+    }
+
     /** Returns the generated columns that read {@code source}. */
     List<ColumnDefinition> listDependents(ColumnDefinition source) {
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
@@ -55,9 +65,9 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
                 .toList();
     }
 
-    /** Returns {@code rows}, which have the table's columns, with the generated values computed where {@code condition} holds. */
-    BoundQuery computeValues(BoundQuery rows, Expression condition) {
-        if (listColumns().isEmpty() || condition.equals(Expressions.FALSE)) {
+    /** Returns {@code rows}, which have the table's columns, with the generated values computed where their {@code conditions} hold. */
+    BoundQuery computeValues(BoundQuery rows, Function<ColumnDefinition, Expression> conditions) {
+        if (listColumns().stream().map(conditions).allMatch(Expressions.FALSE::equals)) {
             return rows;
         }
         Projection projection = Projection.extendInput(context, rows.input());
@@ -69,7 +79,8 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
                     index,
                     WriteTarget.selectValue(
                             List.of(new Expression.When(
-                                    condition, context.recordDefinition(bindStoredExpression(column, sourceRow)))),
+                                    conditions.apply(column),
+                                    context.recordDefinition(bindStoredExpression(column, sourceRow)))),
                             row.get(index)));
         }
         return new BoundQuery(projection.build(), rows.names(), row);

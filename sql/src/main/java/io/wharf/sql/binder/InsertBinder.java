@@ -108,7 +108,7 @@ final class InsertBinder {
                 || arbiters.getLast().kind() == IndexDefinition.Kind.PRIMARY_KEY) {
             return upsertRows(
                     new GeneratedColumns(context, table)
-                            .computeValues(rows, Expressions.TRUE)
+                            .computeValues(rows, _ -> Expressions.TRUE)
                             .toPlan(context),
                     onConflict,
                     arbiters.getFirst(),

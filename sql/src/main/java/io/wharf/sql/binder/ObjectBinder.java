@@ -19,7 +19,7 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
-import io.wharf.sql.plan.Expression;
+import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.nio.charset.StandardCharsets;
@@ -40,7 +40,7 @@ final class ObjectBinder {
     private static final int MAX_LABEL_BYTES = 63;
 
     /** A dump creates a function before the objects that its body names. */
-    private static final Set<SqlState> DEFERRED_BODY_ERRORS =
+    static final Set<SqlState> DEFERRED_BODY_ERRORS =
             Set.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_FUNCTION, SqlState.UNDEFINED_OBJECT);
 
     private final BindContext context;
@@ -219,6 +219,10 @@ final class ObjectBinder {
         List<String> labels = new ArrayList<>(type.labels());
         labels.set(getLabelIndex(type, rename.label()), rename.newLabel());
         requireUnused(type, "RENAME VALUE");
+        if (new FunctionBodies(context).mayUseLabel(type, rename.label())) {
+            throw WharfException.createUnsupported("RENAME VALUE of a label that a function or a call of one has")
+                    .withHint("Drop that definition first, and create it again.");
+        }
         return type.withLabels(checkLabels(labels));
     }
 
@@ -226,7 +230,10 @@ final class ObjectBinder {
     private void requireUnused(TypeDefinition type, String actionName) {
         if (catalog.getRelations().stream()
                 .anyMatch(relation -> !(relation instanceof FunctionDefinition)
-                        && ObjectReferences.listIds(relation).contains(type.id()))) {
+                        && (ObjectReferences.listIds(relation).contains(type.id())
+                                || ObjectReferences.streamPolicyTexts(catalog, relation)
+                                        .flatMap(ObjectReferences::streamIds)
+                                        .anyMatch(id -> id == type.id())))) {
             throw WharfException.createUnsupported(actionName + " of a type that is in use")
                     .withHint("Create another type, and use ALTER COLUMN ... TYPE ... USING.");
         }
@@ -264,6 +271,7 @@ final class ObjectBinder {
                     SqlState.DUPLICATE_OBJECT,
                     "constraint \"%s\" for domain \"%s\" already exists".formatted(name, domain.name()));
         }
+        context.markAsDefinitionOnly();
         CheckConstraint check = Checks.createConstraint(
                 context,
                 UserTypes.describeAsTable(domain),
@@ -329,8 +337,11 @@ final class ObjectBinder {
                     context.getZonedLiterals().startRecording();
                     Checks.rejectSubqueries(
                             WriteTarget.bindDefault(context, clause.expression(), column), "DEFAULT expression");
-                    return column.withDefaultSql(
-                            context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset()));
+                    return column.withDefaultSql(SequenceReferences.replaceArguments(
+                            context.getZonedLiterals().finishRecording(clause.sql(), clause.sqlOffset()),
+                            name -> SequenceReferences.formatReference(
+                                    SequenceBinder.resolveReference(name, context.getEnvironment())
+                                            .id())));
                 })
                 .toList();
     }
@@ -363,10 +374,13 @@ final class ObjectBinder {
                                         && !schema.equals("pg_temp")
                                         && !SystemCatalog.isTemporarySchema(schema))
                                 .toList(),
-                replaced == null ? Map.of() : replaced.comments());
+                replaced == null ? Map.of() : replaced.comments(),
+                null);
         String zonedSql = validateBody(function);
         if (create.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY)) {
-            function = function.withBodySql(zonedSql);
+            function = new FunctionBodies(context).resolveNewBody(function.withBodySql(zonedSql));
+        } else if (create.searchPath() != null) {
+            function = function.withResolution(FunctionDefinition.Resolution.AT_CALL);
         }
         if (replaced == null) {
             return createObject(function);
@@ -407,12 +421,7 @@ final class ObjectBinder {
         bodyContext.markAsDefinitionOnly();
         ZonedLiterals literals = bodyContext.recordBodyLiterals();
         try {
-            FunctionCalls.bindBody(
-                    bodyContext,
-                    function,
-                    function.parameters().stream()
-                            .<Expression>map(parameter -> new Expression.Parameter(parameter.type(), 0))
-                            .toList());
+            FunctionCalls.bindBody(bodyContext, function, FunctionCalls.createPlaceholders(function));
         } catch (WharfException error) {
             if (!DEFERRED_BODY_ERRORS.contains(error.getSqlState())) {
                 throw error;
@@ -444,6 +453,8 @@ final class ObjectBinder {
                 drop.cascade(),
                 notices));
         named.forEach(object -> changes.add(new SchemaChange.DropRelation(object.id())));
-        return new Command.ChangeSchema("DROP " + drop.objects().getFirst().kind(), changes, notices);
+        Command.ChangeSchema ddl =
+                new Command.ChangeSchema("DROP " + drop.objects().getFirst().kind(), changes, notices);
+        return drop.cascade() ? new PolicyBinder(context).dropDependentPolicies(ddl) : ddl;
     }
 }

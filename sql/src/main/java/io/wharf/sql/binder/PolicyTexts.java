@@ -8,9 +8,13 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.parser.ColumnRenaming;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.RelationRenaming;
 import io.wharf.sql.plan.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** As {@link ViewTexts}, for the conditions of policies. */
@@ -26,6 +30,11 @@ public final class PolicyTexts {
             RowPolicy.Condition condition, TableDefinition table, BindEnvironment environment) {
         String sql = condition.dependencies().isEmpty() ? condition.sql() : renameRelations(condition, environment);
         String oldName = condition.table().writtenName();
+        if (condition.dependencies().stream()
+                .noneMatch(dependency -> dependency.writtenName().endsWith(Keywords.quoteIdentifier(oldName)))) {
+            // The table may have left the schema that qualifies its columns.
+            sql = RelationRenaming.renameRelations(sql, Map.of(), Set.of(), Set.of(oldName), UnaryOperator.identity());
+        }
         List<ViewDefinition.DependencyColumn> usedColumns = condition.table().columns().stream()
                 .filter(ViewDefinition.DependencyColumn::used)
                 .toList();

@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
@@ -148,6 +149,7 @@ final class RelationResolver {
             if (context.getZonedLiterals().isRecording()) {
                 context.getZonedLiterals().recordName(name, object);
             }
+            Optional.ofNullable(context.findBodyNames()).ifPresent(names -> names.recordName(name, object));
         }
     }
 
@@ -267,6 +269,7 @@ final class RelationResolver {
     /** Expands {@code view}, and passes to {@code listener} each FROM item of its own text that names a relation, and to {@code starConsumer} each star. */
     BoundQuery inspectView(
             ViewDefinition view,
+            Scope outer,
             Consumer<TableSyntax.NamedTable> listener,
             BiConsumer<ExpressionSyntax.Star, Scope> starConsumer) {
         starListener = (star, scope) -> {
@@ -279,7 +282,7 @@ final class RelationResolver {
                 listener.accept(table);
             }
         };
-        return expandView(view);
+        return expandView(view, outer);
     }
 
     void recordStar(ExpressionSyntax.Star star, Scope scope) {
@@ -295,7 +298,10 @@ final class RelationResolver {
     }
 
     private Optional<ViewDefinition.Dependency> findDependency(QualifiedName name) {
-        return expandedView == null ? Optional.empty() : ViewDependencies.findDependency(expandedView, name);
+        return context.findFixedNames()
+                .map(FunctionDefinition.Resolution::dependencies)
+                .or(() -> Optional.ofNullable(expandedView).map(ViewDefinition::dependencies))
+                .flatMap(candidates -> ViewDependencies.findDependency(candidates, name));
     }
 
     /** Returns the schema that {@code name} specifies, or null if it is unqualified. */
@@ -346,7 +352,7 @@ final class RelationResolver {
             recordColumns(relation, columns.outputs());
             if (expandedView != null) {
                 viewSourceIds.put(expandedView.id(), relation.id());
-            } else if (!context.isInFunction()) {
+            } else if (!context.isInFunction() || context.findBodyNames() != null) {
                 dependencies.recordScan(name, relation, columns.outputs());
             }
         }
@@ -372,13 +378,17 @@ final class RelationResolver {
     }
 
     BoundQuery expandView(ViewDefinition view) {
+        return expandView(view, Scope.EMPTY);
+    }
+
+    BoundQuery expandView(ViewDefinition view, Scope outer) {
         if (refreshedView != null && view.readsAsInvoker()) {
             throw WharfException.createUnsupported("refreshing from a view with security_invoker");
         }
         ViewDefinition enclosingView = expandedView;
         BoundQuery query = context.bindStoredText(() -> {
             expandedView = view;
-            return QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), Scope.EMPTY);
+            return QueryBinder.bindQuery(context, Parser.parseQuery(view.querySql()), outer);
         });
         expandedView = enclosingView;
         Plan plan = LegacySpellings.convertOutputs(context, view, query).toPlan(context);

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.Generator;
 import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
@@ -20,6 +21,7 @@ import io.wharf.sql.ast.SchemaSyntax.SequenceParameter;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SequenceReferences;
+import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of sequences, and binds CREATE, ALTER and DROP SEQUENCE. */
@@ -44,6 +47,16 @@ public final class SequenceBinder {
 
     /** Returns the sequence with the name, OID or stored reference {@code reference}, or throws 42P01 or 42809. */
     public static SequenceDefinition resolveReference(String reference, BindEnvironment environment) {
+        List<String> parts = SequenceReferences.splitPath(reference);
+        if (parts != null) {
+            return resolveReference(
+                    parts.getLast(),
+                    new BindEnvironment(
+                            environment.catalog(),
+                            environment.databaseName(),
+                            parts.subList(0, parts.size() - 1),
+                            environment.timeZone()));
+        }
         RelationIndex index = RelationIndex.of(environment.catalog());
         Long id = SequenceReferences.findId(reference);
         Long oid = Longs.tryParse(reference);
@@ -59,6 +72,29 @@ public final class SequenceBinder {
                         new WharfException(SqlState.UNDEFINED_TABLE, "relation \"" + reference + "\" does not exist")),
                 SchemaSyntax.ObjectKind.SEQUENCE);
         return (SequenceDefinition) relation.get();
+    }
+
+    /** Returns the {@code arguments} of a sequence function, whose first is resolved by the search path of the enclosing body, if that has one. */
+    List<Expression> applyBodySearchPath(List<Expression> arguments, CallBinder calls) {
+        if (!context.hasBodySearchPath() || arguments.isEmpty()) {
+            return arguments;
+        }
+        Expression name = context.getCoercions().resolveUnknown(arguments.getFirst());
+        if (!Comparisons.isDirectlyComparable(name.type(), SqlType.TEXT)
+                || (name instanceof Expression.Constant(var _, String reference)
+                        && SequenceReferences.findId(reference) != null)) {
+            return arguments;
+        }
+        List<Expression> qualified = new ArrayList<>(arguments);
+        qualified.set(
+                0,
+                calls.createFunctionCall(
+                        "||",
+                        List.of(
+                                new Expression.Constant(
+                                        SqlType.TEXT, SequenceReferences.formatPathPrefix(context.getSearchPath())),
+                                name)));
+        return qualified;
     }
 
     BoundQuery bindScan(SequenceDefinition sequence) {
@@ -210,8 +246,8 @@ public final class SequenceBinder {
                 .toList());
     }
 
-    /** Returns the changes that drop {@code sequences} and, with {@code cascade}, the defaults that use them. */
-    List<SchemaChange> dropSequences(List<SequenceDefinition> sequences, boolean cascade) {
+    /** Returns the changes that drop {@code sequences} and, with {@code cascade}, the defaults and functions that use them. */
+    List<SchemaChange> dropSequences(List<SequenceDefinition> sequences, boolean cascade, List<String> notices) {
         List<SchemaChange> changes = new ArrayList<>();
         Map<Long, TableBuilder> buildersByTableId = new TreeMap<>();
         for (SequenceDefinition sequence : sequences) {
@@ -239,6 +275,18 @@ public final class SequenceBinder {
                         .forEach(column -> dropDefault.accept(table, column));
             }
         }
+        List<FunctionDefinition> functions = Streams.stream(
+                        Iterables.filter(catalog.getRelations(), FunctionDefinition.class))
+                .filter(function -> sequences.stream()
+                        .anyMatch(
+                                sequence -> SequenceReferences.listIds(function).contains(sequence.id())))
+                .toList();
+        changes.addAll(DropBinder.dropDependents(
+                context,
+                sequences.stream().map(DropBinder::describeRelation).collect(Collectors.joining(", ")),
+                DropBinder.addDependentViews(catalog, functions),
+                cascade,
+                notices));
         buildersByTableId.values().forEach(builder -> changes.add(new SchemaChange.AlterRelation(builder.build())));
         return changes;
     }

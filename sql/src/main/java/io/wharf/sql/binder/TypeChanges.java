@@ -18,9 +18,12 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The ALTER COLUMN TYPE actions of one statement. Unless all of them widen, the statement rewrites the table. */
@@ -33,6 +36,7 @@ final class TypeChanges {
     /** By column id, the value after the statement as an expression over {@code oldRow}. */
     private final Map<Integer, Expression> newValues = new HashMap<>();
 
+    private final Set<Integer> recomputedIds = new HashSet<>();
     private boolean requiresRewrite;
 
     TypeChanges(BindContext context, TableDefinition table) {
@@ -99,6 +103,12 @@ final class TypeChanges {
         requiresRewrite = true;
     }
 
+    /** Makes the statement compute the generated {@code column} of each row again. */
+    void recomputeColumn(ColumnDefinition column) {
+        recomputedIds.add(column.id());
+        requireRewrite();
+    }
+
     /** Makes the statement evaluate {@code value} for the added {@code column} of each row. */
     void fillColumn(ColumnDefinition column, Expression value) {
         newValues.put(column.id(), value);
@@ -116,7 +126,16 @@ final class TypeChanges {
                 .map(column -> newValues.getOrDefault(
                         column.id(), new Expression.Constant(column.type(), column.parseMissingValue())))
                 .toList();
-        return InsertBinder.createInsert(context, altered, List.of(), new BoundQuery(scan, List.of(), newRow));
+        Set<Integer> keptIds = altered.columns().stream()
+                .filter(column -> !recomputedIds.contains(column.id())
+                        && table.columns().stream().anyMatch(column::hasSameValues))
+                .map(ColumnDefinition::id)
+                .collect(Collectors.toSet());
+        return InsertBinder.createInsert(
+                context,
+                new WriteTarget(context, altered, null).keepGeneratedValues(keptIds),
+                List.of(),
+                new BoundQuery(scan, List.of(), newRow));
     }
 
     private Expression bindUsing(ExpressionSyntax syntax) {

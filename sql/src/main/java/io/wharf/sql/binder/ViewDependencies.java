@@ -39,9 +39,10 @@ final class ViewDependencies {
         return name.parts().stream().map(Keywords::quoteIdentifier).collect(Collectors.joining("."));
     }
 
-    static Optional<ViewDefinition.Dependency> findDependency(ViewDefinition view, QualifiedName name) {
+    static Optional<ViewDefinition.Dependency> findDependency(
+            List<ViewDefinition.Dependency> dependencies, QualifiedName name) {
         String writtenName = formatName(name);
-        return view.dependencies().stream()
+        return dependencies.stream()
                 .filter(dependency -> dependency.writtenName().equals(writtenName))
                 .findFirst();
     }

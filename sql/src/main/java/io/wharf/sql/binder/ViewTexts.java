@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import com.google.common.collect.Lists;
 import io.wharf.common.WharfException;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
@@ -11,6 +12,7 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.ObjectCalls;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.RelationRenaming;
 import io.wharf.sql.system.ObjectNames;
@@ -33,6 +35,9 @@ import java.util.stream.Collectors;
 public final class ViewTexts {
     private final ViewDefinition view;
     private final BindEnvironment environment;
+    /** Has the parameters, if the text is the body of a function. */
+    private final Scope outer;
+
     private final Set<TableSyntax.NamedTable> references = new HashSet<>();
 
     private final Set<String> newAliases = new HashSet<>();
@@ -41,16 +46,73 @@ public final class ViewTexts {
     /** By offset, the name of each FROM item that gets column aliases. */
     private final Map<Integer, String> aliasesByOffset = new HashMap<>();
 
-    private ViewTexts(ViewDefinition view, BindEnvironment environment) {
-        this.view = view;
+    private ViewTexts(ViewDefinition view, Scope outer, BindEnvironment environment) {
+        this.outer = outer;
         this.environment = environment;
+        this.view = replaceQuery(
+                view,
+                ObjectCalls.addAliases(
+                        view.querySql(), this::isRenamed, sql -> isEquivalent(view, replaceQuery(view, sql))));
+    }
+
+    private static ViewDefinition replaceQuery(ViewDefinition view, String sql) {
+        return new ViewDefinition(view.id(), view.schemaName(), view.name(), view.columns(), sql, view.dependencies());
+    }
+
+    private boolean isRenamed(long id, String writtenName) {
+        return environment
+                .catalog()
+                .findRelation(id)
+                .filter(object -> !writtenName.equals(
+                        object instanceof FunctionDefinition function ? function.functionName() : object.name()))
+                .isPresent();
+    }
+
+    private boolean isEquivalent(ViewDefinition original, ViewDefinition edited) {
+        try {
+            return createResolver()
+                    .expandView(edited, outer)
+                    .equals(createResolver().expandView(original, outer));
+        } catch (WharfException error) {
+            BindContext.requireDefinitionError(error);
+            return false;
+        }
+    }
+
+    private RelationResolver createResolver() {
+        BindContext context = Binder.createContext(environment);
+        context.markAsDefinitionOnly();
+        return context.getRelations();
+    }
+
+    /** As {@link #formatQuery}, for the body of {@code function}. */
+    static String formatBody(
+            FunctionDefinition function, FunctionDefinition.Resolution resolution, BindEnvironment environment) {
+        try {
+            return new ViewTexts(
+                            new ViewDefinition(
+                                    function.id(),
+                                    function.schemaName(),
+                                    function.functionName(),
+                                    List.of(),
+                                    resolution.sql(),
+                                    resolution.dependencies()),
+                            FunctionCalls.createParameterScope(function, FunctionCalls.createPlaceholders(function)),
+                            environment)
+                    .editText();
+        } catch (WharfException error) {
+            BindContext.requireDefinitionError(error);
+            return resolution.sql();
+        }
     }
 
     /** Returns the result of {@code pg_get_viewdef}. */
     public static String formatQuery(ViewDefinition view, BindEnvironment environment) {
         String sql = view.querySql();
         try {
-            sql = SystemCatalog.isSystemSchema(view.schemaName()) ? sql : new ViewTexts(view, environment).editText();
+            sql = SystemCatalog.isSystemSchema(view.schemaName())
+                    ? sql
+                    : new ViewTexts(view, Scope.EMPTY, environment).editText();
         } catch (WharfException error) {
             // An earlier version may have accepted a query that is now invalid.
             BindContext.requireDefinitionError(error);
@@ -67,13 +129,12 @@ public final class ViewTexts {
     }
 
     private String editText() {
-        BoundQuery original =
-                Binder.createContext(environment).getRelations().inspectView(view, references::add, scopesByStar::put);
+        BoundQuery original = createResolver().inspectView(view, outer, references::add, scopesByStar::put);
         boolean restoresColumns =
-                view.dependencies().stream().anyMatch(this::hasChangedColumns) && !bindsToCurrentColumns(original);
+                view.dependencies().stream().anyMatch(this::hasChangedColumns) && !bindsToCurrentColumns();
         Map<Integer, String> textsByOffset = new HashMap<>();
         for (TableSyntax.NamedTable reference : references) {
-            ViewDependencies.findDependency(view, reference.name())
+            ViewDependencies.findDependency(view.dependencies(), reference.name())
                     .map(dependency -> formatReference(reference, dependency, restoresColumns))
                     .filter(text -> !text.equals(ViewDependencies.formatName(reference.name())))
                     .ifPresent(text -> textsByOffset.put(reference.name().offset(), text));
@@ -90,7 +151,7 @@ public final class ViewTexts {
         String sql = RelationRenaming.renameRelations(
                 view.querySql(), textsByOffset, replacedAliasOffsets, newAliases, this::renameLiteral);
         List<String> columnNames = Field.getColumnNames(view);
-        return original.names().equals(columnNames)
+        return !outer.equals(Scope.EMPTY) || original.names().equals(columnNames)
                 ? sql
                 : "SELECT %1$s FROM (%2$s) AS %3$s (%1$s)"
                         .formatted(
@@ -101,22 +162,16 @@ public final class ViewTexts {
                                 Keywords.quoteIdentifier(view.name()));
     }
 
-    /** Returns whether the text still yields {@code original} if it sees the columns that its relations have now. */
-    private boolean bindsToCurrentColumns(BoundQuery original) {
+    /** Returns whether the text has the same meaning if it sees the columns that its relations have now. */
+    private boolean bindsToCurrentColumns() {
         List<ViewDefinition.Dependency> dependencies = view.dependencies().stream()
                 .map(dependency -> new ViewDefinition.Dependency(
                         dependency.writtenName(), dependency.relationId(), listCurrentColumns(dependency)))
                 .toList();
-        try {
-            return Binder.createContext(environment)
-                    .getRelations()
-                    .expandView(new ViewDefinition(
-                            view.id(), view.schemaName(), view.name(), view.columns(), view.querySql(), dependencies))
-                    .equals(original);
-        } catch (WharfException error) {
-            BindContext.requireDefinitionError(error);
-            return false;
-        }
+        return isEquivalent(
+                view,
+                new ViewDefinition(
+                        view.id(), view.schemaName(), view.name(), view.columns(), view.querySql(), dependencies));
     }
 
     private String formatReference(
@@ -134,6 +189,9 @@ public final class ViewTexts {
                     .map(column -> formatColumn(column, relation))
                     .collect(Collectors.joining(", ", "(SELECT ", " FROM " + sql + ")"));
         } else if (relation.name().equals(reference.name().getLastPart())) {
+            if (reference.alias() == null && mayHaveMoved(reference.name(), relation)) {
+                newAliases.add(relation.name());
+            }
             return sql;
         }
         if (reference.alias() == null) {
@@ -142,6 +200,16 @@ public final class ViewTexts {
         return reference.alias() != null
                 ? sql
                 : sql + " AS " + Keywords.quoteIdentifier(reference.name().getLastPart());
+    }
+
+    /** Returns whether a column reference may qualify {@code relation} by a schema that it has left. */
+    private boolean mayHaveMoved(QualifiedName writtenName, RelationDefinition relation) {
+        return writtenName.getQualifier() != null
+                ? !relation.schemaName().equals(writtenName.getQualifier())
+                : !view.querySql()
+                        .toLowerCase(Locale.ROOT)
+                        .replace("\"", "")
+                        .contains((relation.schemaName() + "." + relation.name() + ".").toLowerCase(Locale.ROOT));
     }
 
     /** Unlike a subquery, column aliases keep the table's primary key visible to GROUP BY. */
@@ -188,7 +256,7 @@ public final class ViewTexts {
             return value;
         }
         QualifiedName name = Parser.parseName(value);
-        return ViewDependencies.findDependency(view, name)
+        return ViewDependencies.findDependency(view.dependencies(), name)
                 .map(dependency -> formatCurrentName(name, getRelation(dependency)))
                 .orElse(value);
     }

@@ -61,6 +61,8 @@ final class WriteTarget {
     private final Map<Integer, ExpressionSyntax> parsedDefaults = new HashMap<>();
     private Map<Integer, Expression> inheritedValues = Map.of();
     private final List<Expression.When> generationExemptions = new ArrayList<>();
+    private final BitSet assignedIndexes = new BitSet();
+    private Set<Integer> keptColumnIds = Set.of();
     private boolean keepsUniqueKeys;
 
     private final List<Expression> namedValues = new ArrayList<>();
@@ -249,6 +251,7 @@ final class WriteTarget {
                                 + assignment.column().name() + "\"");
             }
             assigned.set(index);
+            assignedIndexes.set(index);
             context.getColumnUses().recordAssignments(table, Privilege.UPDATE, List.of(index));
             if (!(assignment.value() instanceof ExpressionSyntax.Default)) {
                 checkAssignable(index, false);
@@ -363,10 +366,42 @@ final class WriteTarget {
         generationExemptions.add(new Expression.When(condition, Expressions.FALSE));
     }
 
+    /** Keeps the given values of the generated columns {@code columnIds}, which come from stored rows. */
+    WriteTarget keepGeneratedValues(Set<Integer> columnIds) {
+        keptColumnIds = columnIds;
+        return this;
+    }
+
+    /** Returns whether {@code change} assigns the generated {@code column}, or a column that it reads. The action of a foreign key has no SET clause. */
+    private boolean assignsInput(RowChange change, ColumnDefinition column) {
+        return IntStream.range(0, table.columns().size())
+                .filter(index -> assignedIndexes.isEmpty()
+                        ? !change.newRow().get(index).equals(change.oldRow().get(index))
+                        : assignedIndexes.get(index))
+                .mapToObj(table.columns()::get)
+                .anyMatch(source -> source.equals(column)
+                        || new GeneratedColumns(context, table)
+                                .listDependents(source)
+                                .contains(column));
+    }
+
     private RowChange addGeneratedValues(RowChange change) {
         Expression isComputed = selectValue(generationExemptions, change.insertsRow());
         BoundQuery rows = new GeneratedColumns(context, table)
-                .computeValues(new BoundQuery(change.input(), List.of(), change.newRow()), isComputed);
+                .computeValues(
+                        new BoundQuery(change.input(), List.of(), change.newRow()),
+                        column -> !GeneratedColumns.mayChangeResult(column)
+                                ? isComputed
+                                : keptColumnIds.contains(column.id())
+                                        ? Expressions.FALSE
+                                        : change.deletedAddress() instanceof Expression.Constant
+                                                        || assignsInput(change, column)
+                                                ? isComputed
+                                                : selectValue(
+                                                        List.of(new Expression.When(
+                                                                new Expression.IsNull(change.deletedAddress()),
+                                                                isComputed)),
+                                                        Expressions.FALSE));
         return new RowChange(
                 rows.input(), change.deletedAddress(), change.insertsRow(), change.oldRow(), rows.outputs());
     }

@@ -272,4 +272,17 @@ public final class Parser {
         tokens.expect("iceberg");
         return command;
     }
+
+    /** Returns whether a string literal of {@code sql} is {@code value}, or an array that may have it. */
+    public static boolean hasLiteralWith(String sql, String value) {
+        for (TokenStream tokens = new TokenStream(sql); tokens.peek().kind() != TokenKind.END; ) {
+            Token token = tokens.next();
+            if (token.kind() == TokenKind.STRING
+                    && (token.text().equals(value)
+                            || (token.text().contains("{") && token.text().contains(value)))) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

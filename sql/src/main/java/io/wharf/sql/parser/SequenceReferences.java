@@ -1,18 +1,23 @@
 package io.wharf.sql.parser;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A stored default calls {@code nextval('#<relation id>')}, so that it keeps its sequence after a rename and under any search path. */
 public final class SequenceReferences {
     private static final String ID_PREFIX = "#";
-    private static final Set<String> FUNCTION_NAMES = Set.of("nextval", "currval");
+    private static final Set<String> FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
+    /** It precedes and follows each schema of {@link #formatPathPrefix}. */
+    private static final String PATH_SEPARATOR = "\u0001";
 
     private SequenceReferences() {}
 
@@ -27,9 +32,33 @@ public final class SequenceReferences {
 
     /** Returns the ids of the sequences that the default of {@code column} uses. */
     public static List<Long> listIds(ColumnDefinition column) {
+        return column.defaultSql() == null ? List.of() : listIds(column.defaultSql());
+    }
+
+    /** Returns the ids of the sequences that the body and the defaults of {@code function} depend on. */
+    public static List<Long> listIds(FunctionDefinition function) {
+        List<Long> ids = new ArrayList<>(listIds(function.getDependentSql()));
+        function.parameters().forEach(parameter -> ids.addAll(listIds(parameter)));
+        return ids;
+    }
+
+    /** Returns the text that, before the name of a sequence, makes {@code searchPath} apply instead of the session's. */
+    public static String formatPathPrefix(List<String> searchPath) {
+        return PATH_SEPARATOR
+                + searchPath.stream().map(name -> name + PATH_SEPARATOR).collect(Collectors.joining());
+    }
+
+    /** Returns the schemas of a {@link #formatPathPrefix prefix} of {@code reference} followed by the rest, or null if it has no prefix. */
+    public static @Nullable List<String> splitPath(String reference) {
+        return reference.startsWith(PATH_SEPARATOR)
+                ? Splitter.on(PATH_SEPARATOR).splitToList(reference.substring(1))
+                : null;
+    }
+
+    private static List<Long> listIds(String sql) {
         List<Long> ids = new ArrayList<>(0);
-        if (column.defaultSql() != null && column.defaultSql().contains(ID_PREFIX)) {
-            var _ = replaceArguments(column.defaultSql(), reference -> {
+        if (sql.contains("'" + ID_PREFIX)) {
+            var _ = replaceArguments(sql, reference -> {
                 Optional.ofNullable(findId(reference)).ifPresent(ids::add);
                 return null;
             });
@@ -50,7 +79,7 @@ public final class SequenceReferences {
                     && tokens.peek().kind() == TokenKind.STRING) {
                 Token literal = tokens.next();
                 var _ = tokens.accept("::", "regclass") || tokens.accept("::", "pg_catalog", ".", "regclass");
-                String replacement = tokens.isAt(")") ? findSql.apply(literal.text()) : null;
+                String replacement = tokens.isAt(")") || tokens.isAt(",") ? findSql.apply(literal.text()) : null;
                 if (replacement != null) {
                     result.append(sql, copiedOffset, literal.offset()).append(replacement);
                     copiedOffset = tokens.getEndOffset();

@@ -3,6 +3,7 @@ package io.wharf.sql.system;
 import com.google.common.collect.Streams;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.ObjectReferences;
@@ -11,10 +12,13 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
-import io.wharf.data.UserObject;
+import io.wharf.data.TypeDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.binder.FunctionBodies;
 import io.wharf.sql.binder.ViewTexts;
 import io.wharf.sql.parser.SequenceReferences;
+import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +53,17 @@ final class DependencyRows {
                 .forEach(id -> catalog.findRelation(id)
                         .ifPresent(object -> addRow(getRelationAddress(relation), getRelationAddress(object), NORMAL)));
         switch (relation) {
-            case UserObject _ -> {}
+            case TypeDefinition type ->
+                type.columns()
+                        .forEach(base -> addSequences(getRelationAddress(type), SequenceReferences.listIds(base)));
+            case FunctionDefinition function -> {
+                addSequences(getRelationAddress(function), SequenceReferences.listIds(function));
+                FunctionBodies.findResolution(function, new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC))
+                        .stream()
+                        .flatMap(resolution -> resolution.listIds().stream())
+                        .flatMap(id -> catalog.findRelation(id).stream())
+                        .forEach(source -> addRow(getRelationAddress(function), getRelationAddress(source), NORMAL));
+            }
             case ViewDefinition view -> addView(view);
             case SequenceDefinition sequence -> {
                 if (sequence.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId)) {
@@ -124,11 +138,16 @@ final class DependencyRows {
                 addRow(getDefaultAddress(table, column), getRelationAddress(sequence), NORMAL);
             }
         }
-        SequenceReferences.listIds(column)
-                .forEach(id -> RelationIndex.of(catalog)
-                        .findSequence(id)
-                        .ifPresent(sequence ->
-                                addRow(getDefaultAddress(table, column), getRelationAddress(sequence), NORMAL)));
+        List<Long> sequenceIds = SequenceReferences.listIds(column);
+        if (!sequenceIds.isEmpty()) {
+            addSequences(getDefaultAddress(table, column), sequenceIds);
+        }
+    }
+
+    private void addSequences(ObjectAddress dependent, List<Long> sequenceIds) {
+        sequenceIds.forEach(id -> RelationIndex.of(catalog)
+                .findSequence(id)
+                .ifPresent(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL)));
     }
 
     private void addCheck(TableDefinition table, CheckConstraint check) {

@@ -4,12 +4,15 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableVariant;
+import io.wharf.sql.parser.SequenceReferences;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,7 @@ import java.util.stream.Collectors;
 
 /** Describes partitions as PostgreSQL has them: as tables with their own copies of the constraints of their parent. */
 record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
-    /** Returns {@code relation}, with the checks, primary key and unique constraints of its parent if it is a partition. */
+    /** Returns {@code relation}, with the serial defaults, checks, primary key and unique constraints of its parent if it is a partition. */
     static RelationDefinition inheritConstraints(SchemaCatalog catalog, RelationDefinition relation) {
         if (!(relation instanceof TableDefinition table) || !table.isPartition()) {
             return relation;
@@ -28,11 +31,22 @@ record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
         UnaryOperator<Integer> mapId = id -> table.columns()
                 .get(parent.columns().indexOf(parent.getColumnById(id)))
                 .id();
+        List<ColumnDefinition> columns = Streams.zip(
+                        table.columns().stream(),
+                        parent.columns().stream(),
+                        (column, source) -> parent.findIdentity(source)
+                                .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
+                                .map(identity -> column.withDefaultSql("nextval(%s)"
+                                        .formatted(SequenceReferences.formatReference(
+                                                SequenceDefinition.describeIdentity(parent, identity, "")
+                                                        .id()))))
+                                .orElse(column))
+                .toList();
         return new TableDefinition(
                 table.id(),
                 table.schemaName(),
                 table.name(),
-                table.columns(),
+                columns,
                 parent.primaryKey(),
                 table.nextColumnId(),
                 parent.checks().stream()
@@ -42,21 +56,32 @@ record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
                                 check.columnIds().stream().map(mapId).toList()))
                         .toList(),
                 List.of(),
-                null,
+                parent.primaryKey().isEmpty() ? null : generateName(table, "", "pkey"),
                 listUniqueConstraints(parent).stream()
                         .map(index -> index.mapColumns(mapId, UnaryOperator.identity())
-                                .withName(ObjectNames.generateName(
-                                        table.name(),
+                                .withName(generateName(
+                                        table,
                                         index.keys().stream()
                                                 .map(key -> parent.getColumnById(key.columnId())
                                                         .name())
                                                 .collect(Collectors.joining("_")),
-                                        "key",
-                                        _ -> false)))
+                                        "key")))
                         .toList(),
                 table.comments(),
                 List.of(),
                 table.variant());
+    }
+
+    /** A name that must be truncated gets a hash of its full parts, so that it differs from those of other partitions and constraints. */
+    private static String generateName(TableDefinition partition, String columnPart, String label) {
+        String name = ObjectNames.generateName(partition.name(), columnPart, label, _ -> false);
+        return name.startsWith(partition.name() + "_" + columnPart)
+                ? name
+                : ObjectNames.generateName(
+                        partition.name(),
+                        columnPart,
+                        Long.toHexString(ObjectIdentifiers.hashName(partition.name() + "/" + columnPart)) + "_" + label,
+                        _ -> false);
     }
 
     static List<IndexDefinition> listUniqueConstraints(TableDefinition table) {

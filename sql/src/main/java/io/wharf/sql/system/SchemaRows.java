@@ -356,23 +356,15 @@ final class SchemaRows {
         }
     }
 
-    /** Clients recognize a serial column by this spelling of the argument of {@code nextval}. */
-    private String formatRegclass(SequenceDefinition sequence) {
-        return "'" + getDisplayName(sequence, sequence.name()).replace("'", "''") + "'::regclass";
-    }
-
     private @Nullable String formatDefault(TableDefinition table, ColumnDefinition column) {
         if (column.defaultSql() != null) {
-            return SequenceReferences.replaceArguments(
-                    column.generation() == null ? parenthesizeDefault(column.defaultSql()) : column.defaultSql(),
-                    reference -> Optional.ofNullable(SequenceReferences.findId(reference))
-                            .flatMap(relations::findSequence)
-                            .map(this::formatRegclass)
-                            .orElse(null));
+            return column.generation() == null ? parenthesizeDefault(column.defaultSql()) : column.defaultSql();
         }
         return table.findIdentity(column)
                 .filter(identity -> identity.kind() == Identity.Kind.SERIAL)
-                .map(identity -> "nextval(" + formatRegclass(relations.getSequence(table, identity)) + ")")
+                .map(identity -> "nextval("
+                        + SequenceReferences.formatReference(
+                                relations.getSequence(table, identity).id()) + ")")
                 .orElse(null);
     }
 

@@ -1,13 +1,19 @@
 package io.wharf.sql.system;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.data.format.TextFormat;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
+import io.wharf.sql.binder.BindEnvironment;
+import io.wharf.sql.binder.FunctionBodies;
 import io.wharf.sql.function.Procedures;
 import io.wharf.sql.parser.Keywords;
 import java.time.ZoneOffset;
@@ -91,6 +97,14 @@ public final class SystemRows {
         }
         return switch (tableName) {
             case "pg_policy" -> cluster.listPolicies(catalog, searchPath);
+            case "wharf_function_bodies" ->
+                Streams.stream(Iterables.filter(catalog.getRelations(), FunctionDefinition.class))
+                        .flatMap(function -> FunctionBodies.formatBody(
+                                function, new BindEnvironment(catalog, "", searchPath, ZoneOffset.UTC))
+                                .map(sql -> Map.<String, Object>of(
+                                        "oid", UserObject.computeOid(function.id()), "definition", sql))
+                                .stream())
+                        .toList();
             case "pg_language" -> UserObjectRows.listLanguages();
             case "pg_get_keywords" ->
                 Keywords.listRestrictedWords().stream()

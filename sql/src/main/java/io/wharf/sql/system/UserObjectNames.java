@@ -5,12 +5,15 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.sql.function.TypeNameFunctions;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.ObjectCalls;
 import io.wharf.sql.parser.Parser;
+import io.wharf.sql.parser.SequenceReferences;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,9 +77,48 @@ public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
                 .orElseGet(() -> TypeNameFunctions.formatType(column.getTypeOid(), null));
     }
 
-    /** Returns stored text with names in place of its {@link ObjectReferences}. */
+    /** Returns stored text with names in place of its {@link ObjectReferences} and {@link SequenceReferences}. */
     public String expandReferences(String sql) {
-        return ObjectReferences.replaceReferences(sql, catalog, this::formatName);
+        String expanded = sql;
+        try {
+            if (ObjectReferences.streamIds(sql)
+                    .anyMatch(id -> !listOverloadedParameters(id).isEmpty())) {
+                expanded = ObjectCalls.addCasts(
+                        sql,
+                        this::listOverloadedParameters,
+                        parameter -> formatType(parameter).replaceFirst("^character(?! )", "bpchar"));
+            }
+            if (sql.contains("val") && sql.contains("'#")) {
+                expanded = SequenceReferences.replaceArguments(
+                        expanded,
+                        reference -> Optional.ofNullable(SequenceReferences.findId(reference))
+                                .flatMap(RelationIndex.of(catalog)::findSequence)
+                                .map(this::formatRegclass)
+                                .orElse(null));
+            }
+        } catch (WharfException _) {
+            // A text that is not SQL, such as a comment, has no calls.
+        }
+        return ObjectReferences.replaceReferences(expanded, catalog, this::formatName);
+    }
+
+    /** Returns the parameters of the function {@code id} if another one has its name, and otherwise none. */
+    private List<ColumnDefinition> listOverloadedParameters(long id) {
+        return catalog.findRelation(id).orElse(null) instanceof FunctionDefinition function
+                        && catalog.listFunctions(function.functionName()).size() > 1
+                ? function.parameters()
+                : List.of();
+    }
+
+    /** Clients recognize a serial column by this spelling of the argument of {@code nextval}. */
+    private String formatRegclass(SequenceDefinition sequence) {
+        boolean isVisible = RelationIndex.of(catalog)
+                .findByName(searchPath, sequence.name())
+                .filter(found -> found.id() == sequence.id())
+                .isPresent();
+        String name = (isVisible ? "" : Keywords.quoteIdentifier(sequence.schemaName()) + ".")
+                + Keywords.quoteIdentifier(sequence.name());
+        return "'" + name.replace("'", "''") + "'::regclass";
     }
 
     public Optional<String> findTypeName(long oid) {

@@ -6,11 +6,14 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.FunctionDefinition.Attribute;
+import io.wharf.data.ObjectReferences;
+import io.wharf.data.RowPolicy;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.sql.function.PseudoType;
 import io.wharf.sql.parser.Keywords;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -135,9 +138,11 @@ record UserObjectRows(
         row.put("prokind", "f");
         row.put("prolang", SQL_LANGUAGE_OID);
         row.put("prosrc", function.bodySql());
-        if (attributes.contains(Attribute.STANDARD_BODY)) {
-            // The body keeps its unqualified names, so a dump must restore their search path.
-            List<String> schemaNames = function.searchPath().isEmpty() ? List.of("") : function.searchPath();
+        if (attributes.contains(Attribute.STANDARD_BODY) || isCalledByPolicy(function)) {
+            // A dump must restore the search path. PostgreSQL searches temporary tables first, unless the path lists
+            // them.
+            List<String> schemaNames = new ArrayList<>(function.searchPath());
+            schemaNames.add(SystemCatalog.TEMPORARY_SCHEMA_ALIAS);
             row.put(
                     "proconfig",
                     List.of("search_path="
@@ -174,6 +179,14 @@ record UserObjectRows(
                 !function.results().getFirst().name().isEmpty()
                         ? "TABLE(" + results + ")"
                         : returnsSet ? "SETOF " + results : results);
+    }
+
+    private boolean isCalledByPolicy(FunctionDefinition function) {
+        return names.catalog().getAccessLists().values().stream()
+                .flatMap(list -> list.getRowSecurity().policies().stream())
+                .flatMap(RowPolicy::streamTexts)
+                .flatMap(ObjectReferences::streamIds)
+                .anyMatch(id -> id == function.id());
     }
 
     private String formatColumns(List<ColumnDefinition> columns, boolean withDefaults) {

@@ -29,7 +29,7 @@ PREPARE pg_get_function_arguments (oid) AS
 SELECT coalesce(definition, wharf_format_types(proargtypes)) FROM pg_proc LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
 PREPARE pg_get_function_identity_arguments (oid) AS
 SELECT coalesce(signature, wharf_format_types(proargtypes)) FROM pg_proc LEFT JOIN wharf_objects USING (oid) WHERE oid = $1;
-PREPARE pg_get_function_sqlbody (oid) AS SELECT NULL::text;
+PREPARE pg_get_function_sqlbody (oid) AS SELECT definition FROM wharf_function_bodies WHERE oid = $1;
 PREPARE oidvectortypes (oid[]) AS SELECT wharf_format_types($1);
 -- A column is given by its name or its number.
 PREPARE wharf_get_column (oid, text) AS

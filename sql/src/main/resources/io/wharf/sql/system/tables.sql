@@ -174,7 +174,7 @@ CREATE TABLE pg_subscription (
     oid oid, subdbid oid, subname name, subowner oid, subenabled bool, subbinary bool DEFAULT false, substream "char" DEFAULT 'f',
     subtwophasestate "char" DEFAULT 'd', subdisableonerr bool, subpasswordrequired bool DEFAULT true,
     subrunasowner bool DEFAULT false, subfailover bool DEFAULT false,
-    subconninfo text, subslotname name, subsynccommit text, subpublications text[], suborigin text DEFAULT 'any',
+    subconninfo text, subslotname name, subsynccommit text DEFAULT 'off', subpublications text[], suborigin text DEFAULT 'any',
     subskiplsn text DEFAULT '0/0');
 CREATE TABLE pg_subscription_rel (srsubid oid, srrelid oid, srsubstate "char", srsublsn text);
 CREATE TABLE pg_stat_subscription (
@@ -188,3 +188,4 @@ CREATE TABLE pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oi
 CREATE TABLE pg_ts_parser (
     oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid);
 CREATE TABLE pg_ts_template (oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid);
+CREATE TABLE wharf_function_bodies (oid oid, definition text);

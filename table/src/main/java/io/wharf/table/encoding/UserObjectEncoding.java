@@ -7,6 +7,7 @@ import io.wharf.data.UserObject;
 import io.wharf.table.proto.RelationRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The stored form of types and functions. */
@@ -19,7 +20,7 @@ final class UserObjectEncoding {
                 builder.getTypeBuilder()
                         .addAllLabels(type.labels())
                         .addAllChecks(Lists.transform(type.checks(), DefinitionEncoding::encodeCheck));
-            case FunctionDefinition function ->
+            case FunctionDefinition function -> {
                 builder.getFunctionBuilder()
                         .setName(function.functionName())
                         .addAllParameters(Lists.transform(function.parameters(), DefinitionEncoding::encodeColumn))
@@ -30,6 +31,13 @@ final class UserObjectEncoding {
                                 .toList())
                         .setBodySql(function.bodySql())
                         .addAllSearchPath(function.searchPath());
+                Optional.ofNullable(function.resolution())
+                        .ifPresent(resolution -> builder.getFunctionBuilder()
+                                .setResolutionKind(resolution.kind().name())
+                                .setResolvedSql(resolution.sql())
+                                .addAllDependencies(Lists.transform(
+                                        resolution.dependencies(), DefinitionEncoding::encodeDependency)));
+            }
         }
     }
 
@@ -63,6 +71,14 @@ final class UserObjectEncoding {
                         .collect(Collectors.toUnmodifiableSet()),
                 function.getBodySql(),
                 List.copyOf(function.getSearchPathList()),
-                comments);
+                comments,
+                function.getResolutionKind().isEmpty()
+                        ? null
+                        : new FunctionDefinition.Resolution(
+                                FunctionDefinition.Resolution.Kind.valueOf(function.getResolutionKind()),
+                                function.getResolvedSql(),
+                                function.getDependenciesList().stream()
+                                        .map(DefinitionEncoding::decodeDependency)
+                                        .toList()));
     }
 }

@@ -11,7 +11,6 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
-import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
@@ -602,9 +601,7 @@ public final class Workspace {
 
     private static List<Long> listDependencyIds(RelationDefinition relation) {
         List<Long> ids = new ArrayList<>(ObjectReferences.listIds(relation));
-        if (relation.describeAsView() instanceof ViewDefinition definition) {
-            ids.addAll(definition.dependencyIds());
-        }
+        relation.listSources().forEach(dependency -> ids.add(dependency.relationId()));
         return ids;
     }
 }

@@ -1,0 +1,205 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.WharfException;
+import io.wharf.data.FunctionDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.table.write.Workspace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** As in PostgreSQL, no DDL changes what a body with RETURN or BEGIN ATOMIC computes. */
+@Tag("slow")
+class FunctionBodyTest extends AccessTestBase {
+    private static final String CALL_SQL = "SELECT count_members(1), get_label('A')";
+
+    @BeforeEach
+    void createFunctions() {
+        local.execute("""
+                CREATE SCHEMA early; SET search_path = early, public;
+                CREATE TABLE public.members (tenant_id int, weight int, note text); INSERT INTO members VALUES (1, 10), (2, 20);
+                CREATE FUNCTION public.multiply(value numeric) RETURNS numeric RETURN value * 2;
+                CREATE FUNCTION public.count_members(tenant int) RETURNS int STABLE
+                    RETURN (SELECT multiply(sum(weight)) FROM members WHERE tenant_id = tenant);
+                CREATE FUNCTION public.get_label(code name) RETURNS text STABLE
+                    BEGIN ATOMIC SELECT lower(code) || tenant_id FROM (SELECT 1) one, members ORDER BY 1; END""");
+    }
+
+    /** Stores each function as an earlier release did. */
+    private void removeResolutions() {
+        Database database = cluster.openDatabase(databaseName);
+        try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+            List<SchemaChange> changes = new ArrayList<>();
+            Iterables.filter(pin.getState().getCatalog().getRelations(), FunctionDefinition.class)
+                    .forEach(function -> changes.add(new SchemaChange.AlterRelation(function.withResolution(null))));
+            database.commitTransaction(Workspace.begin(pin.getState()).applySchemaChanges(changes), Workspace::rebase);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true", "6, true"})
+    void resultAndDumpSurviveRandomDdl(long seed, boolean isFromEarlierRelease) {
+        if (isFromEarlierRelease) {
+            removeResolutions();
+        }
+        // The second function of an earlier release may be a string, which follows the name of its table.
+        String callSql = isFromEarlierRelease ? "SELECT count_members(1), 'a1'" : CALL_SQL;
+        Random random = new Random(seed);
+        for (int stepIndex = 0; stepIndex < 25; stepIndex++) {
+            String columnName = List.of("tenant", "tenant_id", "weight", "code").get(random.nextInt(4));
+            String sql = switch (random.nextInt(9)) {
+                case 0, 1 -> "ALTER TABLE members ADD %s int DEFAULT 2".formatted(columnName);
+                case 2 -> "ALTER TABLE members RENAME %s TO renamed_%d".formatted(columnName, stepIndex);
+                case 3 -> "ALTER TABLE members RENAME TO members_" + stepIndex;
+                case 4 ->
+                    "CREATE TABLE %s.members AS SELECT 1 AS tenant_id, 7 AS weight"
+                            .formatted(random.nextBoolean() ? "early" : "public");
+                case 5 -> "CREATE FUNCTION public.multiply(value bigint) RETURNS numeric RETURN -1";
+                case 6 -> "ALTER FUNCTION public.multiply(numeric) RENAME TO multiply_" + stepIndex;
+                case 7 -> "CREATE FUNCTION early.multiply(value numeric) RETURNS numeric RETURN -2";
+                default -> "CREATE FUNCTION public.lower(value name) RETURNS text RETURN 'other'";
+            };
+            try {
+                local.execute(sql);
+            } catch (WharfException error) {
+                assertThat(error.getSqlState().getCode()).as(sql).startsWith("42");
+            }
+            assertThat(remote.queryValue(callSql)).as(sql).isEqualTo("20|a1");
+        }
+
+        remote.execute("SET search_path = ''");
+        for (String definition : isFromEarlierRelease
+                ? List.of("count_members(tenant int) RETURNS int")
+                : List.of("count_members(tenant int) RETURNS int", "get_label(code name) RETURNS text")) {
+            String bodySql = remote.queryValue(
+                    "SELECT pg_get_function_sqlbody(oid) FROM pg_proc WHERE proname = split_part('%s', '(', 1)"
+                            .formatted(definition));
+            remote.execute("CREATE OR REPLACE FUNCTION public.%s LANGUAGE sql STABLE SET search_path = early, public %s"
+                    .formatted(definition, bodySql));
+            assertThat(local.queryValue(callSql)).as(bodySql).isEqualTo("20|a1");
+        }
+    }
+
+    @Test
+    void anotherRolesOverloadLeavesAFunctionOfAnEarlierReleaseUnchanged() {
+        removeResolutions();
+        local.execute("GRANT CREATE ON SCHEMA public TO PUBLIC");
+        first.execute("CREATE FUNCTION lower(name) RETURNS text RETURN 'other'");
+        local.execute("ALTER TABLE members ADD code name DEFAULT 'B'");
+
+        assertThat(remote.queryValue(CALL_SQL)).isEqualTo("20|a1");
+    }
+
+    @Test
+    void functionOfAnEarlierReleaseAllowsReplacingItsTable() {
+        removeResolutions();
+        local.execute("ALTER TABLE members ADD tenant int; DROP TABLE members");
+        local.expectError(CALL_SQL, "42P01");
+        local.execute("CREATE TABLE public.members AS SELECT 1 AS tenant_id, 7 AS weight");
+
+        assertThat(remote.queryValue(CALL_SQL)).isEqualTo("14|a1");
+    }
+
+    @Test
+    void stringBodyFollowsNames() {
+        local.execute(
+                "CREATE FUNCTION public.read_weight() RETURNS int LANGUAGE sql SET search_path = public AS 'SELECT (SELECT max(weight) FROM members)'");
+        local.execute("ALTER TABLE members RENAME TO former; CREATE TABLE public.members AS SELECT 7 AS weight");
+
+        assertThat(remote.queryValue("SELECT read_weight()")).isEqualTo("7");
+    }
+
+    @Test
+    void functionDependsOnWhatItsBodyNames() {
+        local.execute("CREATE POLICY counted ON accounts USING (count_members(1) > 0)");
+        for (String sql : List.of("DROP TABLE members", "ALTER TABLE members DROP weight", "DROP FUNCTION multiply")) {
+            local.expectError(sql, "2BP01");
+        }
+        local.expectError("ALTER TABLE members ALTER weight TYPE numeric", "0A000");
+        local.execute("ALTER TABLE members DROP note");
+        assertThat(remote.queryValue(CALL_SQL)).isEqualTo("20|a1");
+
+        local.execute("DROP TABLE members CASCADE");
+        local.expectError(CALL_SQL, "42883");
+        assertThat(local.query("SELECT polname FROM pg_policy")).isEmpty();
+    }
+
+    @Test
+    void secondOfACreationAndTheDropOfItsColumnFails() {
+        local.execute("BEGIN; ALTER TABLE members DROP note");
+        remote.execute("CREATE FUNCTION read_note() RETURNS text RETURN (SELECT max(note) FROM members)");
+
+        assertThatThrownBy(() -> local.execute("COMMIT")).isInstanceOf(WharfException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE FUNCTION get_plan() RETURNS plan RETURN 'basic'::plan",
+                "CREATE FUNCTION rank_plan(p plan) RETURNS bool RETURN p > 'plus'; CREATE VIEW ranks AS SELECT rank_plan('basic')",
+                "CREATE POLICY planned ON accounts USING ('basic'::plan IS NOT NULL)"
+            })
+    void storedLabelCannotBeRenamed(String definitionSql) {
+        local.execute(
+                "CREATE TYPE plan AS ENUM ('basic', 'plus'); CREATE FUNCTION copy_plan(p plan) RETURNS plan RETURN p");
+        local.execute("ALTER TYPE plan RENAME VALUE 'basic' TO 'free'; ALTER TYPE plan RENAME VALUE 'free' TO 'basic'");
+        local.execute(definitionSql);
+
+        local.expectError("ALTER TYPE plan RENAME VALUE 'basic' TO 'free'", "0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void functionDrawsFromTheSequenceOfItsOwnPath(boolean isFromEarlierRelease) {
+        local.execute("""
+                CREATE SEQUENCE early.numbers; CREATE SEQUENCE public.numbers START 900;
+                CREATE FUNCTION take_fixed() RETURNS bigint RETURN nextval('numbers');
+                CREATE FUNCTION take_named(name text) RETURNS bigint LANGUAGE sql SET search_path = early AS 'SELECT nextval(name || ''s'')';
+                CREATE TABLE resets (value bigint DEFAULT setval('numbers', 50))""");
+        if (isFromEarlierRelease) {
+            removeResolutions();
+        } else {
+            local.expectError("DROP SEQUENCE early.numbers", "2BP01");
+        }
+
+        assertThat(remote.queryValue("SELECT early.take_fixed() + early.take_named('number')"))
+                .isEqualTo("3");
+        remote.execute("INSERT INTO early.resets DEFAULT VALUES");
+        assertThat(remote.queryValue("SELECT nextval('numbers')")).isEqualTo("900");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            UPDATE fees SET status = 2 | 200
+            INSERT INTO fees (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET status = 2 | 200
+            MERGE INTO fees USING (VALUES (1), (2)) v (id) ON fees.id = v.id WHEN MATCHED THEN UPDATE SET status = 2 WHEN NOT MATCHED THEN INSERT (id, amount) VALUES (2, 1) | 203
+            INSERT INTO fees (id, amount) VALUES (1, 5), (2, 1) ON CONFLICT (id) DO UPDATE SET status = 2 | 203
+            ALTER TABLE fees ALTER status TYPE text | 200
+            DELETE FROM accounts | 200
+            UPDATE fees SET amount = amount | 300
+            UPDATE fees SET fee = DEFAULT | 300
+            """)
+    void storedValueChangesOnlyWithItsInputs(String sql, String expectedTotal) {
+        local.execute("""
+                CREATE FUNCTION compute_fee(amount int) RETURNS int IMMUTABLE RETURN amount * 2;
+                CREATE TABLE fees (id int PRIMARY KEY, account_id bigint REFERENCES accounts ON DELETE SET NULL, amount int, status int,
+                    fee int GENERATED ALWAYS AS (compute_fee(amount)) STORED);
+                INSERT INTO fees VALUES (1, 1, 100, 1);
+                CREATE OR REPLACE FUNCTION compute_fee(amount int) RETURNS int IMMUTABLE RETURN amount * 3""");
+        local.execute(sql);
+
+        assertThat(local.queryValue("SELECT sum(fee) FROM fees")).isEqualTo(expectedTotal);
+    }
+}
