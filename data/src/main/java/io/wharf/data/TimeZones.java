@@ -7,6 +7,7 @@ import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -131,6 +132,10 @@ public final class TimeZones {
         return zone instanceof ZoneOffset || zone.getId().startsWith(PosixZone.ID_PREFIX)
                 ? PosixZone.getAbbreviation(zone)
                 : ZoneDatabase.getAbbreviation(zone, Math.floorDiv(utcTimestamp, 1000));
+    }
+
+    static Set<String> listDefaultAbbreviations() {
+        return DEFAULT_ABBREVIATIONS.keySet();
     }
 
     static boolean isDefaultAbbreviation(String abbreviation) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.common.WharfException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,19 @@ class RowSecurityTest extends AccessTestBase {
     private void enablePolicy() {
         local.execute(
                 "ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (tenant = current_user)");
+    }
+
+    @Test
+    void namedArbiterNeedsSelectOnItsColumns() {
+        local.execute("""
+        CREATE TABLE people (id int PRIMARY KEY, note text, tax_id text CONSTRAINT by_tax_id UNIQUE); INSERT INTO people VALUES (1, '', 'T-1');
+        GRANT SELECT (id, note), INSERT, UPDATE (note) ON people TO PUBLIC""");
+        String sql = "INSERT INTO people VALUES (1, '', 'T-1') ON CONFLICT ON CONSTRAINT %s DO %s RETURNING id";
+        for (String action : List.of("NOTHING", "UPDATE SET note = 'x'")) {
+            first.expectError(sql.formatted("by_tax_id", action), "42501");
+        }
+        assertThat(first.query(sql.formatted("people_pkey", "UPDATE SET note = 'x'")))
+                .containsExactly("1");
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,14 +26,20 @@ record ConflictTargets(BindContext context, WriteTarget target) {
                 .toList();
         String constraintName = onConflict.constraintName();
         if (constraintName != null) {
-            return List.of(candidates.stream()
+            IndexDefinition constraint = candidates.stream()
                     .filter(index ->
                             index.name().equals(constraintName) && index.kind() != IndexDefinition.Kind.UNIQUE_INDEX)
                     .findFirst()
                     .orElseThrow(() -> new WharfException(
                             SqlState.UNDEFINED_OBJECT,
-                            "constraint \"" + constraintName + "\" for table \"" + table.name()
-                                    + "\" does not exist")));
+                            "constraint \"" + constraintName + "\" for table \"" + table.name() + "\" does not exist"));
+            // As for a target that names them, the result tells whether a row has given values in these columns.
+            List<Expression> row = Field.referenceSymbols(context.createSymbols(table.getColumnTypes()));
+            var _ = target.nameRow(row);
+            BoundIndex.bindIndex(context, table, constraint, row)
+                    .keys()
+                    .forEach(context.getColumnUses()::recordReference);
+            return List.of(constraint);
         }
         return onConflict.keys().isEmpty() ? candidates : List.of(inferIndex(onConflict, candidates));
     }
@@ -42,14 +49,18 @@ record ConflictTargets(BindContext context, WriteTarget target) {
         List<Expression> row = Field.referenceSymbols(context.createSymbols(table.getColumnTypes()));
         ExpressionBinder binder = new ExpressionBinder(
                 context, Scope.EMPTY.createChild(target.nameRow(row)), Clause.of("index expressions"));
-        Set<Expression> keys = onConflict.keys().stream().map(binder::bindTyped).collect(Collectors.toSet());
-        List<Expression> conditions = Expressions.splitConjuncts(binder.bindCondition(onConflict.predicate(), "WHERE"));
+        UnaryOperator<Expression> pinZones = expression ->
+                IndexZones.pinExpression(expression, context.getEnvironment().timeZone());
+        Set<Expression> keys =
+                onConflict.keys().stream().map(binder::bindTyped).map(pinZones).collect(Collectors.toSet());
+        List<Expression> conditions =
+                Expressions.splitConjuncts(pinZones.apply(binder.bindCondition(onConflict.predicate(), "WHERE")));
         Map<IndexDefinition, Expression> predicatesByMatch = new LinkedHashMap<>();
         for (IndexDefinition index : candidates) {
             BoundIndex bound = BoundIndex.bindIndex(context, table, index, row);
-            if (keys.equals(Set.copyOf(bound.keys()))
+            if (keys.equals(bound.keys().stream().map(pinZones).collect(Collectors.toSet()))
                     && (index.predicateSql() == null
-                            || conditions.containsAll(Expressions.splitConjuncts(bound.predicate())))) {
+                            || conditions.containsAll(Expressions.splitConjuncts(pinZones.apply(bound.predicate()))))) {
                 predicatesByMatch.put(index, bound.predicate());
             }
         }

@@ -21,6 +21,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.IndexColumns;
 import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -94,7 +95,7 @@ final class IndexBinder {
         for (SchemaSyntax.IndexKey key : create.keys()) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindTyped(key.value().expression()));
-            String sql = getStoredText(table, key.value(), create.unique());
+            String sql = getStoredText(table, key.value(), expressions.getLast(), create.unique());
             Integer columnId = expressions.getLast() instanceof Expression.Column column
                     ? getColumnId.apply(column.symbol())
                     : null;
@@ -110,7 +111,7 @@ final class IndexBinder {
         if (predicate != null) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindCondition(predicate.expression(), "WHERE"));
-            predicateSql = getStoredText(table, predicate, create.unique());
+            predicateSql = getStoredText(table, predicate, expressions.getLast(), create.unique());
         }
         expressions.forEach(IndexBinder::checkExpression);
         List<Integer> includedIds = create.includedNames().stream()
@@ -120,7 +121,7 @@ final class IndexBinder {
         Stream<Integer> readIds = expressions.stream()
                 .flatMap(expression -> Expressions.getReferencedSymbols(expression).stream())
                 .map(getColumnId);
-        return new IndexDefinition(
+        IndexDefinition index = new IndexDefinition(
                 "",
                 create.method(),
                 keys,
@@ -129,16 +130,28 @@ final class IndexBinder {
                 Stream.concat(readIds, includedIds.stream()).distinct().toList(),
                 create.unique() ? IndexDefinition.Kind.UNIQUE_INDEX : IndexDefinition.Kind.PLAIN,
                 create.nullsNotDistinct());
+        ZoneId sessionZone = context.getEnvironment().timeZone();
+        if (create.unique() && IndexZones.hasOverriddenConstant(expressions, sessionZone)) {
+            IndexZones.requirePinned(
+                    expressions,
+                    BoundIndex.bindIndex(context, table, index, Field.referenceSymbols(symbols)),
+                    sessionZone);
+        }
+        return index;
     }
 
-    private String getStoredText(TableDefinition table, SchemaSyntax.SourceExpression source, boolean isUnique) {
+    private String getStoredText(
+            TableDefinition table, SchemaSyntax.SourceExpression source, Expression expression, boolean isUnique) {
         // Entries are computed in UTC. A query in another zone just does not match a plain index, but a unique one
         // would constrain other rows.
         if (isUnique && context.getZonedLiterals().hasZoneDependentCast()) {
             throw createMutabilityError();
         }
-        return ColumnRenaming.removeQualifier(
+        String sql = ColumnRenaming.removeQualifier(
                 context.getZonedLiterals().finishRecording(source.sql(), source.sqlOffset()), table.name());
+        return isUnique
+                ? IndexZones.pinText(sql, expression, context.getEnvironment().timeZone())
+                : sql;
     }
 
     static ExpressionBinder createExpressionBinder(BindContext context, TableDefinition table, List<Expression> row) {

@@ -14,6 +14,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
 import io.wharf.data.TypeModifiers;
+import io.wharf.data.ZoneOverrides;
 import io.wharf.data.ZoneReference;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -38,6 +39,10 @@ final class DateTimeFunctions {
                 .withFailureRule(FailureRule.TIME_UNIT)
                 .withJava(call -> DateTimes.convertUtcToLocal(
                         call.getLong(1), parseZone(call, 0).resolveZone(call.getLong(1))));
+        registry.define("wharf_check_zone(text, text) -> bool")
+                .withNullArguments()
+                .withSession()
+                .withJava(DateTimeFunctions::checkIndexZone);
         registry.define("timezone(T, timestamp) -> timestamptz for T in text, interval")
                 .withFailureRule(FailureRule.TIME_UNIT)
                 .withJava(call -> parseZone(call, 0).convertLocalToUtc(call.getLong(1)));
@@ -214,6 +219,18 @@ final class DateTimeFunctions {
 
     private static DateTimeField parseField(Arguments call) {
         return DateTimeField.parseField(call.getText(0), call.getType(1));
+    }
+
+    /** The arguments are a zone and the name of the unique index that gets it. */
+    private static boolean checkIndexZone(Arguments call) {
+        if (call.findValue(0) instanceof String name && ZoneOverrides.isOverridden(name, call.getTimeZone())) {
+            throw new WharfException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "unique index \"%s\" gives the time zone abbreviation \"%s\" another offset than the setting TimeZone does"
+                                    .formatted(call.findValue(1), name))
+                    .withHint("Use an IANA name such as Europe/Paris in the index or in its column.");
+        }
+        return true;
     }
 
     private static ZoneReference parseZone(Arguments call, int index) {

@@ -21,9 +21,18 @@ public final class LiteralReplacement {
             if (token.kind() != TokenKind.STRING) {
                 return findName.apply(token.offset());
             }
-            String value = findValue.apply(token.offset());
-            return value == null ? null : "'" + value.replace("'", "''") + "'";
+            return quoteValue(findValue.apply(token.offset()));
         });
+    }
+
+    /** Replaces each string literal of {@code sql} that is a key of {@code newValues}. */
+    public static String replaceValues(String sql, Map<String, String> newValues) {
+        return replaceTokens(
+                sql, token -> token.kind() == TokenKind.STRING ? quoteValue(newValues.get(token.text())) : null);
+    }
+
+    private static @Nullable String quoteValue(@Nullable String value) {
+        return value == null ? null : "'" + value.replace("'", "''") + "'";
     }
 
     /** Casts the literal at each offset of {@code sql} to its type in {@code typesByOffset}, which has no modifiers. */

@@ -10,6 +10,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.column.ByteRange;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.sql.binder.BoundIndex;
+import io.wharf.sql.binder.IndexZones;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LosslessCasts;
@@ -20,6 +21,7 @@ import io.wharf.table.index.IndexReader;
 import io.wharf.table.run.KeyFields;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.KeyWriter;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,7 @@ final class IndexAccess {
     private final List<Expression> conditions;
     private final IndexLayout layout;
     private final BoundIndex index;
+    private final Predicate<ZoneId> sessionZoneTest;
 
     /** The key columns. An expression is a column with a negative id. */
     private final List<ColumnDefinition> keyColumns = new ArrayList<>();
@@ -57,6 +61,7 @@ final class IndexAccess {
         this.conditions = conditions;
         this.layout = layout;
         this.index = index;
+        this.sessionZoneTest = IndexZones.createMatchTest(index);
         List<ColumnDefinition> columns = new ArrayList<>(scan.table().columns());
         List<Symbol> symbols = new ArrayList<>(scan.columns());
         Map<Expression, Expression> replacements = new HashMap<>();
@@ -144,6 +149,7 @@ final class IndexAccess {
         IndexReader reader = IndexReader.tryOpenIndex(
                 execution.getContext().snapshot(), scan.table().id(), layout.getId());
         if (reader == null
+                || !sessionZoneTest.test(execution.getContext().session().getTimeZone())
                 || !new PredicateProver(scan, conditions, columnBounds, execution).isImplied(index.predicate())) {
             return null;
         }
