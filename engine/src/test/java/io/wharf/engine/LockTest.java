@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -177,5 +178,29 @@ class LockTest extends AccessTestBase {
         remote.execute("BEGIN; TABLE notes");
         local.execute("ALTER TABLE accounts RENAME TO old_accounts; ALTER TABLE copies RENAME TO accounts");
         remote.expectError("LOCK TABLE accounts; INSERT INTO notes VALUES (1); COMMIT", "40001");
+    }
+
+    @Test
+    void advisoryLockAfterUnchangedReadsRenewsTheSnapshot() {
+        remote.execute("BEGIN; SELECT balance FROM accounts WHERE id = 2");
+        local.execute("BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE accounts SET balance = 0 WHERE id = 1; COMMIT");
+        remote.execute("SELECT pg_advisory_xact_lock(1)");
+        assertThat(remote.queryValue("SELECT balance FROM accounts WHERE id = 1"))
+                .isEqualTo("0");
+        remote.execute("UPDATE accounts SET balance = 1 WHERE id = 1; COMMIT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE accounts", "INSERT INTO notes VALUES (1)"})
+    void readAfterAnAdvisoryLockFailsIfItWouldMissTheEarlierHolder(String firstSql) {
+        local.execute("CREATE TABLE notes (id int)");
+        for (String laterSql : List.of(
+                "TABLE accounts", "INSERT INTO notes SELECT count(*) FROM accounts", "TABLE accounts FOR UPDATE")) {
+            remote.execute("BEGIN;" + firstSql);
+            local.execute("BEGIN; SELECT pg_advisory_xact_lock(1); UPDATE accounts SET balance = balance + 1; COMMIT");
+            remote.execute("SELECT pg_advisory_xact_lock(1); TABLE notes");
+            remote.expectError(laterSql, "40001");
+            remote.execute("ROLLBACK");
+        }
     }
 }

@@ -126,4 +126,25 @@ class PartitionConflictTest extends EngineTestBase {
         local.execute(REPLACE_TABLE + "; INSERT INTO events_1 VALUES (3, 1)");
         remote.expectError("TRUNCATE events_1; COMMIT", "40001");
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void insertsOfAParallelRestoreCatchUpWithANewKey(int rowCount) {
+        local.execute(PARTITIONED);
+        remote.execute("BEGIN; TRUNCATE events_1");
+        for (int id = 0; id < rowCount; id++) {
+            remote.execute("INSERT INTO events_1 VALUES (" + id + ", 1)");
+        }
+        local.execute("ALTER TABLE ONLY events ADD PRIMARY KEY (id, day); INSERT INTO events_2 VALUES (1, 2)");
+        remote.execute("COMMIT");
+        assertThat(local.query("TABLE events_1")).hasSize(rowCount);
+    }
+
+    @Test
+    void partitionReportsTheIdentityOfItsTable() {
+        local.execute(
+                "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY, n serial) PARTITION BY LIST (id); CREATE TABLE p PARTITION OF t DEFAULT");
+        assertThat(local.query("SELECT attname FROM pg_attribute WHERE attrelid = 'p'::regclass AND attidentity = 'a'"))
+                .containsExactly("id");
+    }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.bench.harness.PostgresServer;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -244,12 +243,28 @@ class DumpTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "all_visits_pkey.* does not exist")
-    void keyOfAPartitionCanBeDroppedAsACleaningRestoreDoes() {
-        wharfSource.createDatabase().runClient("psql", "-Xc", """
-    CREATE TABLE visits (id int PRIMARY KEY) PARTITION BY LIST (id);
-    CREATE TABLE all_visits PARTITION OF visits DEFAULT;
-    ALTER TABLE ONLY all_visits DROP CONSTRAINT all_visits_pkey""");
+    void cleanRestoreReplacesPartitionedTableWithKeys() {
+        for (Target server : List.of(postgresSource, wharfSource)) {
+            Target source = server.createDatabase();
+            source.runClient("psql", "-Xc", """
+    CREATE TABLE visits (id int PRIMARY KEY, code text, UNIQUE (code, id)) PARTITION BY LIST (id);
+    CREATE TABLE first_visits PARTITION OF visits FOR VALUES IN (1);
+    CREATE TABLE visits_rest PARTITION OF visits DEFAULT;
+    INSERT INTO visits VALUES (1, 'a'), (2, 'b')""");
+            String file = directory.resolve(source.databaseName + ".clean").toString();
+            source.runClient("pg_dump", "--format=custom", "--file=" + file);
+            Target wharf = wharfSource.createDatabase();
+            wharf.runClient("pg_restore", file);
+            wharf.runClient("psql", "-Xc", "INSERT INTO visits VALUES (3, 'c')");
+
+            wharf.runClient("pg_restore", "--clean", file);
+
+            assertThat(wharf.runClient("psql", "-XAtqc", """
+    SET client_min_messages = warning;
+    ALTER TABLE visits_rest DROP CONSTRAINT visits_rest_pkey;
+    INSERT INTO visits VALUES (2, 'c') ON CONFLICT DO NOTHING;
+    SELECT string_agg(code, '' ORDER BY id) FROM visits""")).isEqualTo("ab\n");
+        }
     }
 
     @Test

@@ -70,6 +70,19 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    void partitionGetsInsertsWhileAParallelRestoreAddsTheKeyOfItsTable() throws SQLException {
+        cluster.executeSql(
+                "ingest-0",
+                "CREATE TABLE stays (id int) PARTITION BY LIST (id); CREATE TABLE all_stays PARTITION OF stays DEFAULT");
+        try (Connection connection = cluster.openConnection("ingest-0")) {
+            TestCluster.executeSql(connection, "BEGIN; TRUNCATE all_stays; INSERT INTO all_stays VALUES (1)");
+            cluster.executeSql("ingest-0", "ALTER TABLE ONLY stays ADD PRIMARY KEY (id)");
+            TestCluster.executeSql(connection, "COMMIT");
+        }
+        assertThat(queryValue("SELECT count(*) FROM stays")).isEqualTo("1");
+    }
+
+    @Test
     void partitionLoadsWhileAParallelRestoreAddsTheKeyOfItsTable() throws SQLException, IOException {
         cluster.executeSql(
                 "ingest-0",

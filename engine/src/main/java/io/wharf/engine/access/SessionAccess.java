@@ -306,7 +306,10 @@ public final class SessionAccess {
     public boolean canReadViewSources(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
 
         Principal user = getPrincipal();
-        if (user.isSuperuser() || statement.scannedRelations().stream().noneMatch(ViewDefinition.class::isInstance)) {
+        if (user.isSuperuser()
+                || statement.scannedRelations().stream()
+                        .noneMatch(relation -> relation instanceof ViewDefinition
+                                || (relation instanceof TableDefinition table && table.isPartition()))) {
             return true;
         }
         StatementChecker checker = new StatementChecker(user, this, readCurrentObjects(catalog, transaction, false));

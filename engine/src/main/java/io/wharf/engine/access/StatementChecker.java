@@ -293,6 +293,13 @@ final class StatementChecker {
 
     /** If {@code relation} is a view, requires that the principal itself may read its relations, transitively. */
     void checkSourceReads(RelationDefinition relation) {
+        if (relation instanceof TableDefinition table && table.isPartition()) {
+            TableDefinition storage = catalog.getStorageTable(table);
+            requireRelationPrivilege(principal, storage, Privilege.SELECT);
+            if (catalog.getRowSecurity(storage.id()).enabled()) {
+                throw Principal.createDenial("permission denied for the other partitions of table " + storage.name());
+            }
+        }
         if (relation instanceof ViewDefinition view) {
             for (long id : view.dependencyIds()) {
                 RelationDefinition source = getRelation(catalog, id);

@@ -49,6 +49,9 @@ final class LockCommands {
         }
         session.database.requireHeadConfirmation();
         session.transactions.getTransaction().renewUnreadSnapshot();
+        if (request.target() != LockRequest.Target.RELATION) {
+            session.transactions.getTransaction().requireEarlierHolders();
+        }
         return true;
     }
 

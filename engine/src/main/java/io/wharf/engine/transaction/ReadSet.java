@@ -12,6 +12,9 @@ import io.wharf.sql.command.Command;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableVersion;
 import io.wharf.table.write.Workspace;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +66,33 @@ final class ReadSet {
     void recordDuplicateKey(BoundPlan plan, DatabaseState state) {
         CommandQueries.listWrites(plan.getCommand())
                 .forEach(write -> recordTable(write.table().id(), state));
+    }
+
+    /** Returns the tables that {@code plan} writes or alters, with their new definitions. */
+    static List<TableDefinition> listChangedTables(BoundPlan plan) {
+        List<TableDefinition> tables = new ArrayList<>();
+        CommandQueries.listWrites(plan.getCommand()).forEach(write -> tables.add(write.table()));
+        Command.ChangeSchema ddl = CommandQueries.findSchemaChange(plan.getCommand());
+        for (SchemaChange change : ddl == null ? List.<SchemaChange>of() : ddl.changes()) {
+            if (change instanceof SchemaChange.AlterRelation(TableDefinition altered)) {
+                tables.add(altered);
+            }
+        }
+        return tables;
+    }
+
+    /** Records the tables that the checks and actions of foreign keys may read after a change of {@code tables}. */
+    void recordReferences(List<TableDefinition> tables, SchemaCatalog catalog, DatabaseState state) {
+        Deque<TableDefinition> unvisited = new ArrayDeque<>(tables);
+        Set<TableDefinition> visited = new HashSet<>();
+        while (!unvisited.isEmpty()) {
+            TableDefinition table = unvisited.remove();
+            if (visited.add(table)) {
+                recordTable(table.id(), state);
+                table.foreignKeys().forEach(key -> recordTable(key.parentId(), state));
+                catalog.listReferences(table.id()).forEach(reference -> unvisited.add(reference.child()));
+            }
+        }
     }
 
     /** A new NOT NULL constraint or primary key tests all rows, and the client keeps the result after a rollback to a savepoint. */

@@ -9,6 +9,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteReservation;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
@@ -67,6 +69,10 @@ public final class Transaction {
     /** Whether the next statement takes a new snapshot at any isolation level. */
     private boolean renewsSnapshot;
 
+    /** Whether the transaction has taken an advisory lock since its last statement. */
+    private boolean hasNewLock;
+
+    private final StaleTables staleTables = new StaleTables();
     private boolean snapshotExported;
     private final GuardedRelations guardedRelations = new GuardedRelations();
 
@@ -206,6 +212,7 @@ public final class Transaction {
     }
 
     private DatabaseSnapshot takeSnapshot(boolean confirmHead) {
+        catchUpWithLock();
         snapshotReused = !canAdvanceSnapshot();
         if (canAdvanceSnapshot()) {
             advanceSnapshot(confirmHead || settings.getValues().hasStrongReads());
@@ -216,6 +223,61 @@ public final class Transaction {
     /** Lets the next statement take a new snapshot, unless the transaction has used a table. Call it after taking a lock. */
     public void renewUnreadSnapshot() {
         renewsSnapshot = workspace == null && !reads.hasTables() && guardedRelations.isEmpty() && !snapshotExported;
+    }
+
+    /** Makes each later statement see the commits of the earlier holders of a new advisory lock, or fail with 40001. */
+    public void requireEarlierHolders() {
+        hasNewLock = true;
+    }
+
+    /** Moves a fixed snapshot to the head if the client cannot tell, and otherwise notes the tables in which it misses a commit. */
+    private void catchUpWithLock() {
+        boolean needsHead = hasNewLock && !canAdvanceSnapshot();
+        hasNewLock = false;
+        if (!needsHead) {
+            return;
+        }
+        PinnedSnapshot head = database.acquireSnapshot(true);
+        boolean isAdopted = false;
+        try {
+            isAdopted = head.getState() != getBase() && tryRepeatQueries(head.getState());
+            if (isAdopted) {
+                olderSnapshots.retainPin(Objects.requireNonNull(pin));
+                pin = head;
+                pinIsReferenced = true;
+                database.setOpenSnapshot(head.getState());
+                staleTables.clearTables();
+            } else {
+                staleTables.addChangedTables(getBase(), head.getState());
+            }
+        } finally {
+            if (!isAdopted) {
+                head.close();
+            }
+        }
+    }
+
+    /** Returns whether the transaction has only run queries, and each of them has the same result on {@code newer}. */
+    private boolean tryRepeatQueries(DatabaseState newer) {
+        if (workspace != null
+                || !log.isEnabled()
+                || openStreamCount > 0
+                || snapshotExported
+                || !guardedRelations.isEmpty()) {
+            return false;
+        }
+        try {
+            Workspace _ = log.catchUp(
+                    newer, TableErrors.createSerializationFailure("a commit before an advisory lock"), false);
+            return true;
+        } catch (WharfException e) {
+            disableCatchUp("read rows that changed before it got an advisory lock");
+            if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+                staleTables.addChangedTables(getBase(), newer);
+                throw e;
+            }
+            return false;
+        }
     }
 
     /**
@@ -280,6 +342,11 @@ public final class Transaction {
 
     /** Notes that the client learns the result of {@code plan}. */
     public void recordReads(BoundPlan plan) {
+        staleTables.checkReads(plan);
+        recordSnapshotReads(plan);
+    }
+
+    private void recordSnapshotReads(BoundPlan plan) {
         if (pin != null) {
             recordReads(plan, pin.getState());
         }
@@ -309,6 +376,8 @@ public final class Transaction {
 
     /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
     public void stageStatement(WriteStatement statement, boolean endsTransaction) {
+        catchUpWithLock();
+        staleTables.checkReads(statement.getPlan());
         snapshotReused = !canAdvanceSnapshot();
         boolean accessEdit = statement.getPlan().getCommand() instanceof AccessEdit;
         stagedOnlyAccessEdits &= accessEdit;
@@ -350,9 +419,10 @@ public final class Transaction {
                     && isolationLevel == IsolationLevel.SERIALIZABLE) {
                 reads.recordDuplicateKey(statement.getPlan(), getBase());
             }
+            recordViolatedReference(e, () -> ReadSet.listChangedTables(statement.getPlan()));
             throw e;
         } finally {
-            recordReads(statement.getPlan());
+            recordSnapshotReads(statement.getPlan());
             if (pin != null && !savedChanges.isEmpty() && isolationLevel == IsolationLevel.SERIALIZABLE) {
                 reads.recordValidatedTables(statement.getPlan(), getBase());
             }
@@ -368,6 +438,7 @@ public final class Transaction {
     /** Runs {@code statement} on a confirmed head, unless the snapshot is fixed, and keeps its locks. */
     public void stageLocks(LockingStatement statement) {
         DatabaseSnapshot _ = takeSnapshot(true);
+        staleTables.checkReads(statement.getPlan());
         try {
             long startNanos = System.nanoTime();
             workspace = statement.runStatement(getWorkspace());
@@ -379,7 +450,7 @@ public final class Transaction {
             log.addLocks(statement, getBase(), inBlock, System.nanoTime() - startNanos);
             log.accountStatement(plan, statement.getScope(), 0);
         } finally {
-            recordReads(statement.getPlan());
+            recordSnapshotReads(statement.getPlan());
             reservation = statement.getReservation().transferTo(reservation);
         }
         if (++writeCount > MAX_PREFETCHED_STATEMENT_COUNT) {
@@ -410,7 +481,26 @@ public final class Transaction {
         deferredChecks.setModes(references, deferred);
         if (!deferred && deferredChecks.hasPendingChecks()) {
             DatabaseSnapshot _ = takeSnapshot(true);
-            deferredChecks.checkImmediateKeys(getWorkspace());
+            try {
+                deferredChecks.checkImmediateKeys(getWorkspace());
+            } catch (WharfException e) {
+                recordViolatedReference(
+                        e,
+                        () -> deferredChecks.listPendingChildren(
+                                getWorkspace().getSnapshot().getCatalog()));
+                throw e;
+            }
+        }
+    }
+
+    /** The error of a foreign key tells the client about rows of both its tables, and the client keeps that after a rollback to a savepoint. */
+    private void recordViolatedReference(WharfException error, Supplier<List<TableDefinition>> changedTables) {
+        if (pin != null
+                && isolationLevel == IsolationLevel.SERIALIZABLE
+                && (error.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
+                        || error.getSqlState() == SqlState.RESTRICT_VIOLATION)) {
+            reads.recordReferences(
+                    changedTables.get(), getWorkspace().getSnapshot().getCatalog(), getBase());
         }
     }
 

@@ -12,6 +12,7 @@ import io.wharf.engine.write.LoggedWrite;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.engine.write.WriteStatement;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.Write;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
@@ -100,14 +101,22 @@ final class TransactionLog {
     }
 
     /**
-     * Returns whether the statements are the TRUNCATE of a partition and a COPY, whose results do not depend on the snapshot. A parallel
+     * Returns whether the statements are the TRUNCATE of a partition and then inserts, whose results do not depend on the snapshot. A parallel
      * pg_restore sends them while it adds the keys of the partitioned table.
      */
     boolean isPartitionReload() {
         return hasOnlyWrites()
-                && writes.size() == 2
+                && !writes.isEmpty()
                 && ((LoggedWrite) statements.getFirst()).truncatesPartition()
-                && writes.getLast().getPlan().getCommand() instanceof Command.CopyFrom;
+                && writes.stream().skip(1).map(WriteStatement::getPlan).allMatch(TransactionLog::isBlindInsert);
+    }
+
+    private static boolean isBlindInsert(BoundPlan plan) {
+        return plan.getCommand() instanceof Command.CopyFrom
+                || (plan.getCommand() instanceof Write write
+                        && write.kind() == Write.Kind.INSERT
+                        && write.returning().isEmpty()
+                        && plan.getBoundStatement().readTableIds().isEmpty());
     }
 
     List<WriteStatement> getWrites() {

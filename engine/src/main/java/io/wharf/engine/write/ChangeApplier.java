@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.engine.admission.WriteReservation;
 import io.wharf.executor.ChangeWriter;
 import io.wharf.sql.command.Write;
+import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
@@ -16,17 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class ChangeApplier implements AutoCloseable {
 
     private final Write write;
+    private final DatabaseSnapshot snapshot;
     private final ChangeWriter writer;
     private final WriteReservation reservation;
     private final StatementScope scope;
     private final List<RowBatch> returnedRows = new ArrayList<>();
     private @Nullable ChangedKeys changedKeys;
+    private @Nullable AssignedKeys assignedKeys;
     private boolean isNumbered;
 
     ChangeApplier(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
         this.reservation = reservation;
         this.scope = scope;
         this.write = write;
+        this.snapshot = workspace.getSnapshot();
         this.writer = new ChangeWriter(
                 write.kind(), write.repeatPolicy(), write.table(), write.inheritedColumnIndexes(), workspace);
         if (!write.arbiterNames().isEmpty()) {
@@ -50,6 +54,11 @@ final class ChangeApplier implements AutoCloseable {
         changedKeys = keys;
     }
 
+    /** Adds the later changes to {@code keys}, unless it is null. */
+    void recordAssignments(@Nullable AssignedKeys keys) {
+        assignedKeys = keys;
+    }
+
     /** Applies all of {@code changes}, and closes the stream. */
     void applyChanges(RowStream changes) {
         try (changes) {
@@ -70,6 +79,9 @@ final class ChangeApplier implements AutoCloseable {
         reservation.addChanges(NullVectors.measureUnsharedBytes(changes), scope.getCancellation());
         if (changedKeys != null) {
             changedKeys.addChanges(changes, reservation);
+        }
+        if (assignedKeys != null) {
+            assignedKeys.addChanges(write, changes, snapshot, reservation);
         }
         RowBatch returned = writer.insertNewRows(changes);
         if (returned != null && returned.rowCount() > 0) {

@@ -8,23 +8,29 @@ import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** One run of a statement with writes in WITH. Its foreign key actions follow all of its writes. */
 final class CompoundRun {
     private final StatementScope scope;
     private final WriteReservation reservation;
     private final Workspace start;
+    private final AssignedKeys assignedKeys;
     private final Map<String, List<RowBatch>> rowsByStep = new HashMap<>();
     private final List<ReferentialActions.AppliedWrite> appliedWrites = new ArrayList<>();
+    private Predicate<DatabaseState> rowsAreLive = _ -> true;
     private Workspace workspace;
 
-    CompoundRun(StatementScope scope, WriteReservation reservation, Workspace start) {
+    CompoundRun(StatementScope scope, WriteReservation reservation, Workspace start, AssignedKeys assignedKeys) {
+        this.assignedKeys = assignedKeys;
         this.scope = scope;
         this.reservation = reservation;
         this.start = start;
@@ -35,17 +41,33 @@ final class CompoundRun {
         return workspace;
     }
 
+    /** Returns a test of whether the rows that the steps have changed by key are unchanged in a later state. */
+    Predicate<DatabaseState> getLivenessTest() {
+        return rowsAreLive;
+    }
+
     WriteOutcome runSteps(Command.CompoundWrite command, CommandQueries queries, ReferenceChecker checker) {
         reservation.resetUsage();
         WriteOutcome outcome = null;
         for (int index = 0; index < command.steps().size(); index++) {
             Command.CompoundWrite.Step step = command.steps().get(index);
+            Workspace before = workspace;
             try (RowStream rows = queries.getStepQueries(index)
                     .getMainQuery()
                     .execute(scope.createContext(start.getSnapshot(), Map.copyOf(rowsByStep)))) {
                 outcome = step.command() instanceof Write write ? applyWrite(write, rows) : readRows(rows);
             } finally {
                 reservation.finishRun();
+            }
+            boolean isSmall = queries.getStepQueries(index)
+                    .findPointWrite()
+                    .filter(write ->
+                            write.findMaxRowCount(scope.getParameters()).isPresent())
+                    .isPresent();
+            if (step.command() instanceof Write write
+                    && LoggedWrite.changesRowsByKey(write, isSmall, outcome.rowCount())) {
+                rowsAreLive = rowsAreLive.and(
+                        new StatementChanges(before, workspace, write.table().id()).createLivenessTest());
             }
             rowsByStep.put(step.name(), outcome.listReturnedRows());
         }
@@ -77,6 +99,10 @@ final class CompoundRun {
         ChangedKeys changedKeys = ChangedKeys.createIfNeeded(write, before);
         try (ChangeApplier applier = new ChangeApplier(write, workspace, reservation, scope)) {
             applier.recordKeys(changedKeys);
+            // The writer skips repeated keys later, so those changes may not take effect.
+            if (write.repeatPolicy() != Write.RepeatPolicy.SKIP_REPEATED_KEY) {
+                applier.recordAssignments(assignedKeys);
+            }
             for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
                 applier.applyBatch(batch);
             }

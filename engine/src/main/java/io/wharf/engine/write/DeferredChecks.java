@@ -1,6 +1,8 @@
 package io.wharf.engine.write;
 
 import io.wharf.data.ForeignKey;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.write.Workspace;
@@ -57,6 +59,14 @@ public final class DeferredChecks {
 
     public boolean hasPendingChecks() {
         return !checkersByKey.isEmpty();
+    }
+
+    /** Returns the child tables of the foreign keys that are yet to be checked. */
+    public List<TableDefinition> listPendingChildren(SchemaCatalog catalog) {
+        return checkersByKey.keySet().stream()
+                .flatMap(id -> catalog.findRelation(id.childId).stream())
+                .map(TableDefinition.class::cast)
+                .toList();
     }
 
     /** {@code references} is empty for ALL. */

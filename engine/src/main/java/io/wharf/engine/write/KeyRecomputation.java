@@ -68,12 +68,16 @@ final class KeyRecomputation {
     /** {@code before} is the workspace to which the statement would now write. The {@link SnapshotChange} has been advanced. */
     Result recomputeKeys(Workspace before) {
         StaleChanges stale = finder.findStaleChanges(changes, before);
-        Workspace kept = deleteRows(changes.moveOnto(before, stale.primaryKeys()), stale.insertedAddresses());
+        StatementChanges retained = changes.undoDeletes(stale.removedAddresses());
+        Workspace kept =
+                deleteRows(retained.moveWithoutUniqueChecks(before, stale.primaryKeys()), stale.insertedAddresses());
         try (ChangeApplier applier = applierFactory.apply(kept)) {
             applier.extendInlineLimit();
             RowBatch keys = applyChanges(stale, kept, applier);
             Workspace after = applier.finishChanges();
-            long discardedCount = stale.insertedAddresses().size();
+            changes.checkUniqueIndexes(after, stale.primaryKeys());
+            long discardedCount = (long) stale.insertedAddresses().size()
+                    + stale.removedAddresses().size();
             if (keys.rowCount() > 0) {
                 BitSet discarded = findWrittenKeys(keys);
                 discardedCount += discarded.cardinality();

@@ -302,8 +302,16 @@ public final class LoggedWrite implements LoggedStatement {
                     copy.insert().table().id(),
                     statement.getOutcome().rowCount());
         }
-        if (inBlock && statement.getPlan().getCommand() instanceof Write write && changesRowsByKey(write)) {
+        if (inBlock
+                && statement.getPlan().getCommand() instanceof Write write
+                && ((write.kind() == Write.Kind.MERGE && statement.isBatch())
+                        || changesRowsByKey(
+                                write,
+                                statement.isSmall(),
+                                statement.getOutcome().rowCount()))) {
             rowsAreLive = new StatementChanges(before, after, write.table().id()).createLivenessTest();
+        } else if (inBlock && statement.getPlan().getCommand() instanceof Command.CompoundWrite) {
+            rowsAreLive = statement.findStepLivenessTest();
         }
     }
 
@@ -312,12 +320,11 @@ public final class LoggedWrite implements LoggedStatement {
                 .withHint(hint);
     }
 
-    private boolean changesRowsByKey(Write write) {
-        boolean changesOneRow = statement.getOutcome().rowCount() == 1;
+    static boolean changesRowsByKey(Write write, boolean isSmall, long rowCount) {
         return switch (write.kind()) {
             case INSERT -> false;
-            case MERGE -> statement.isBatch() || (statement.isSmall() && changesOneRow);
-            case UPDATE, DELETE -> statement.isSmall() || changesOneRow;
+            case MERGE -> isSmall && rowCount == 1;
+            case UPDATE, DELETE -> isSmall || rowCount == 1;
         };
     }
 }

@@ -41,11 +41,16 @@ final class StaleChangeFinder {
      * @param sourceKeys distinct values of {@link KeyAnalysis#changes}
      * @param insertedAddresses the inserted rows to discard, if the target has no primary key
      * @param appendedAddresses the new rows of such a target that an UPDATE or DELETE has yet to visit
+     * @param removedAddresses the rows of such a target that a DELETE has deleted, and another transaction has removed first
      */
     record StaleChanges(
-            RowBatch primaryKeys, RowBatch sourceKeys, LongList insertedAddresses, LongList appendedAddresses) {
+            RowBatch primaryKeys,
+            RowBatch sourceKeys,
+            LongList insertedAddresses,
+            LongList appendedAddresses,
+            LongList removedAddresses) {
         StaleChanges(RowBatch primaryKeys, RowBatch sourceKeys) {
-            this(primaryKeys, sourceKeys, LongList.of(), LongList.of());
+            this(primaryKeys, sourceKeys, LongList.of(), LongList.of(), LongList.of());
         }
     }
 
@@ -76,7 +81,7 @@ final class StaleChangeFinder {
     StaleChanges findStaleChanges(StatementChanges changes, Workspace before) {
         RowBatch changedKeys = changes.findChangedKeys(before);
         if (analysis == null) {
-            return findWithoutKey(changedKeys);
+            return findWithoutKey(changes, changedKeys);
         }
         Plan.Join join = analysis.join();
         if (join != null
@@ -106,7 +111,7 @@ final class StaleChangeFinder {
         return KeySets.filterRows(keys, changes.findEarlierWrittenKeys(before, keys)::get);
     }
 
-    private StaleChanges findWithoutKey(RowBatch changedKeys) {
+    private StaleChanges findWithoutKey(StatementChanges changes, RowBatch changedKeys) {
         List<RowDifference> targetChanges = new ArrayList<>();
         Plans.forEachNode(plan, node -> {
             if (KeyPath.isTargetScan(node)) {
@@ -115,8 +120,13 @@ final class StaleChangeFinder {
         });
         boolean visitsAppendedRows =
                 keyTypes.isEmpty() && write.kind() != Write.Kind.MERGE && Determinism.isDeterministic(plan);
-        if (targetChanges.stream()
-                        .anyMatch(rows -> visitsAppendedRows ? rows.getRemovedAddresses().length > 0 : !rows.isEmpty())
+        LongList removedAddresses = visitsAppendedRows && !targetChanges.isEmpty()
+                ? changes.selectDeletedAddresses(targetChanges.getFirst().getRemovedAddresses())
+                : LongList.of();
+        // Without a key, nothing identifies the new version or the RETURNING row of a changed row.
+        boolean canUndo = write.kind() == Write.Kind.DELETE && write.returning().isEmpty() && !changes.hasEarlierRows();
+        if ((!visitsAppendedRows && targetChanges.stream().anyMatch(rows -> !rows.isEmpty()))
+                || (!removedAddresses.isEmpty() && !canUndo)
                 || change.affectsPlan(plan)
                 || !writtenKeyFinder.apply(changedKeys).isEmpty()) {
             throw new RerunRequiredException(describeMissingKey());
@@ -127,7 +137,8 @@ final class StaleChangeFinder {
                 LongList.of(),
                 targetChanges.isEmpty()
                         ? LongList.of()
-                        : LongList.of(targetChanges.getFirst().getAddedAddresses()));
+                        : LongList.of(targetChanges.getFirst().getAddedAddresses()),
+                removedAddresses);
     }
 
     private StaleChanges findByOtherKey(
@@ -149,7 +160,8 @@ final class StaleChangeFinder {
                     && (changes.hasEarlierRows() || !write.returning().isEmpty())) {
                 throw new RerunRequiredException(describeMissingKey());
             }
-            return new StaleChanges(changedKeys, sourceKeys, LongList.of(stagedAddresses), LongList.of());
+            return new StaleChanges(
+                    changedKeys, sourceKeys, LongList.of(stagedAddresses), LongList.of(), LongList.of());
         }
         List<RowBatch> primaryKeys = new ArrayList<>(List.of(
                 writtenKeys,

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,9 +139,13 @@ public final class StatementBatch {
                 .forEach(variant -> variant.sourceRows = null);
     }
 
-    /** {@code finishRound} gets the workspaces before and after each round, and returns the one for the next. */
+    /** {@code startRound} gets the applier of each round. {@code finishRound} gets the workspaces before and after each round, and returns the one for the next. */
     Result runExecutions(
-            Write write, Workspace workspace, WriteReservation reservation, BinaryOperator<Workspace> finishRound) {
+            Write write,
+            Workspace workspace,
+            WriteReservation reservation,
+            Consumer<ChangeApplier> startRound,
+            BinaryOperator<Workspace> finishRound) {
         readSources(workspace.getSnapshot());
         Write numbered = new Write(
                 write.kind(),
@@ -166,6 +171,7 @@ public final class StatementBatch {
             round.forEach((variant, rowIndexes) -> changes.addAll(variant.getSourceRows()
                     .computeNumberedChanges(rowIndexes.toIntArray(), variant.scope.createContext(snapshot, Map.of()))));
             try (ChangeApplier applier = new ChangeApplier(numbered, changed, reservation, first.scope)) {
+                startRound.accept(applier);
                 applier.applyBatch(first.getSourceRows().sortChanges(changes));
                 changed = applier.finishChanges();
                 returnedRows.addAll(applier.getReturnedRows().listRows());

@@ -36,6 +36,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,10 @@ public final class WriteStatement {
     private BiPredicate<TableReference, ReferenceChecker> deferral = (_, _) -> false;
     /** Whether the last run has changed rows through a foreign key, or may have updated a key that has an action. */
     private boolean hasReferentialActions;
+
+    private AssignedKeys assignedKeys = new AssignedKeys();
+    /** The {@link CompoundRun#getLivenessTest} of the last run, if the statement has writes in WITH. */
+    private @Nullable Predicate<DatabaseState> stepRowsAreLive;
 
     /** {@code plan} may be stale. {@code copyInput} is present for COPY FROM. */
     public WriteStatement(
@@ -267,9 +273,11 @@ public final class WriteStatement {
 
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
     Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
+        assignedKeys = new AssignedKeys();
         if (plan.getCommand() instanceof Command.CompoundWrite compound) {
-            CompoundRun run = new CompoundRun(scope, reservation, workspace);
+            CompoundRun run = new CompoundRun(scope, reservation, workspace, assignedKeys);
             setOutcome(run.runSteps(compound, plan.getQueries(), new ReferenceChecker(executor, scope)));
+            stepRowsAreLive = run.getLivenessTest();
             checkReferences(workspace, run.getWorkspace());
             return run.getWorkspace();
         }
@@ -312,6 +320,11 @@ public final class WriteStatement {
         deferral = newDeferral;
     }
 
+    @Nullable
+    Predicate<DatabaseState> findStepLivenessTest() {
+        return stepRowsAreLive;
+    }
+
     boolean hasReferentialActions() {
         return hasReferentialActions;
     }
@@ -322,6 +335,7 @@ public final class WriteStatement {
         for (TableReference reference : after.listChangedReferences(before)) {
             if (lastSchemaChange != null || !deferral.test(reference, checker)) {
                 checker.checkReference(reference, before.getSnapshot(), after.getSnapshot());
+                assignedKeys.checkKeys(reference, after.getSnapshot());
             }
         }
     }
@@ -374,9 +388,17 @@ public final class WriteStatement {
         if (!changed.hasChanges()) {
             prefetchTargets(changed.getBase());
         }
+        boolean mayReplaceOrphans =
+                schemaChange == null && AssignedKeys.mayReplaceOrphans(write, changed.getSnapshot());
+        Consumer<ChangeApplier> recordAssignments =
+                applier -> applier.recordAssignments(mayReplaceOrphans ? assignedKeys : null);
         if (batch != null) {
             StatementBatch.Result result = batch.runExecutions(
-                    write, changed, reservation, (before, written) -> enforceReferences(write, null, before, written));
+                    write,
+                    changed,
+                    reservation,
+                    recordAssignments,
+                    (before, written) -> enforceReferences(write, null, before, written));
             scope.reportProgress(result.outcome().rowCount());
             setOutcome(result.outcome());
             return result.workspace();
@@ -392,7 +414,7 @@ public final class WriteStatement {
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
         Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
-        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery && changedKeys == null
+        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery && changedKeys == null && !mayReplaceOrphans
                 ? splitter.splitWrite(
                         Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of()))
                 : Optional.empty();
@@ -410,6 +432,7 @@ public final class WriteStatement {
         }
         try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
             applier.recordKeys(changedKeys);
+            recordAssignments.accept(applier);
             if (evaluated != null) {
                 applier.applyChanges(executor.prepareQuery(SourceOrder.numberChanges(evaluated))
                         .execute(scope.createContext(source, Map.of())));

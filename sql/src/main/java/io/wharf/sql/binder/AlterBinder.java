@@ -20,6 +20,7 @@ import io.wharf.sql.parser.ColumnRenaming;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.system.ObjectNames;
+import io.wharf.sql.system.PartitionRows;
 import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
@@ -334,6 +335,14 @@ final class AlterBinder {
                     drop.cascade(),
                     notices));
             builder.dropPrimaryKey();
+            return;
+        }
+        // pg_restore --clean drops the keys of each partition before those of its table.
+        if (PartitionRows.inheritsKey(catalog, table, drop.constraintName())) {
+            notices.add("constraint \"%s\" is inherited from table \"%s\", skipping"
+                    .formatted(
+                            drop.constraintName(),
+                            catalog.getStorageTable(table).name()));
             return;
         }
         Optional<ColumnDefinition> notNullColumn = builder.findNotNullColumn(drop.constraintName());

@@ -133,12 +133,16 @@ final class Checks {
 
     /** Returns an expression that is true unless {@code row} violates a constraint of {@code table}, which is error 23514. */
     static Expression createTest(BindContext context, TableDefinition table, List<Expression> row) {
-        return createTest(context, table, row, index -> new Expression.IsNull(row.get(index)));
+        return createTest(context, table, row, index -> new Expression.IsNull(row.get(index)), List.of());
     }
 
-    /** The same, with {@code nullTests} for whether the value at a column index is NULL. */
+    /** The same without {@code skippedChecks}, and with {@code nullTests} for whether the value at a column index is NULL. */
     static Expression createTest(
-            BindContext context, TableDefinition table, List<Expression> row, IntFunction<Expression> nullTests) {
+            BindContext context,
+            TableDefinition table,
+            List<Expression> row,
+            IntFunction<Expression> nullTests,
+            List<CheckConstraint> skippedChecks) {
         List<Expression.When> whens = new ArrayList<>();
         for (int index = 0; index < row.size(); index++) {
             whens.addAll(new UserTypes(context)
@@ -151,6 +155,7 @@ final class Checks {
             }
         }
         table.checks().stream()
+                .filter(check -> !skippedChecks.contains(check))
                 .sorted(Comparator.comparing(CheckConstraint::name))
                 .forEach(check -> whens.add(new Expression.When(
                         new Expression.Not(context.recordDefinition(bindText(context, table, check.sql(), row))),

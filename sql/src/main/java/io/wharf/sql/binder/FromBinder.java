@@ -197,11 +197,13 @@ final class FromBinder {
             case TableDefinition partition
             when partition.isPartition() -> {
                 Partitions partitions = Partitions.of(context, partition);
-                BoundQuery rows =
-                        readVisibleRows(partition, context.createScan(partitions.parent(), false), Privilege.SELECT);
+                Plan.TableScan storageScan = context.createScan(partitions.parent(), false);
+                List<Expression> row = Field.referenceSymbols(storageScan.columns());
+                // The partition's owner writes its policies, so they must not see the rows of other partitions.
+                Plan rows = new Plan.SecurityBarrier(
+                        SelectBinder.createFilter(storageScan, partitions.createCondition(partition, row)));
                 yield BoundQuery.of(
-                        new Plan.SecurityBarrier(SelectBinder.createFilter(
-                                rows.input(), partitions.createCondition(partition, rows.outputs()))),
+                        new TablePolicies(context, partition).filterRows(rows, row, List.of(Privilege.SELECT)),
                         List.of());
             }
             case TableDefinition definition ->

@@ -23,6 +23,8 @@ final class TablePolicies {
     /** Null if row security does not apply. */
     private final @Nullable List<RowPolicy> policies;
 
+    private @Nullable TablePolicies partitionPolicies;
+
     /** {@code table} may be a past definition, to which the current policies apply. */
     TablePolicies(BindContext context, TableDefinition table) {
         this(context, table, context.getRelations().selectPolicies(table.id()).orElse(null));
@@ -38,8 +40,13 @@ final class TablePolicies {
         return new TablePolicies(context, table, null);
     }
 
+    /** Makes the policies of {@code partition}, which a write names, apply in addition to those of its table. */
+    void addPartition(TableDefinition partition) {
+        partitionPolicies = new TablePolicies(context, partition);
+    }
+
     boolean isRestricted() {
-        return policies != null;
+        return policies != null || (partitionPolicies != null && partitionPolicies.isRestricted());
     }
 
     /** Throws 42501 if row security applies, because {@code commandName} copies all rows. */
@@ -55,7 +62,17 @@ final class TablePolicies {
 
     /** Returns the rows of {@code scan} that the policies of all {@code commands} show. */
     Plan filterScan(Plan.TableScan scan, List<Privilege> commands) {
-        return addBarrier(scan, createCondition(commands, Field.referenceSymbols(scan.columns()), false));
+        return filterRows(scan, Field.referenceSymbols(scan.columns()), commands);
+    }
+
+    /** The same for {@code input}, whose table columns are {@code row}. It omits the policies of {@link #addPartition}. */
+    Plan filterRows(Plan input, List<Expression> row, List<Privilege> commands) {
+        return addBarrier(input, createOwnCondition(commands, row, false));
+    }
+
+    /** Applies the policies of {@link #addPartition} to {@code input}, which has only rows of that partition. */
+    Plan filterPartitionRows(Plan input, List<Expression> row, List<Privilege> commands) {
+        return partitionPolicies == null ? input : partitionPolicies.filterRows(input, row, commands);
     }
 
     /** Evaluates {@code test}, which is true unless it raises an error, on exactly the rows of {@code input}, and before any later expression. */
@@ -88,8 +105,23 @@ final class TablePolicies {
                                 SqlType.TEXT, "%s for table \"%s\"".formatted(message, table.name())))));
     }
 
-    /** For each command, one permissive policy and all restrictive ones must hold. Commands with the same conditions share them. */
     private Expression createCondition(List<Privilege> commands, List<Expression> row, boolean isNewRow) {
+        Expression condition = createOwnCondition(commands, row, isNewRow);
+        if (partitionPolicies == null || !partitionPolicies.isRestricted()) {
+            return condition;
+        }
+        // A row of another partition is error 23514, and these policies must not see it.
+        Expression isInside = Partitions.of(context, table).createCondition(partitionPolicies.table, row);
+        return Expressions.combineConjuncts(List.of(
+                condition,
+                WriteTarget.selectValue(
+                        List.of(new Expression.When(
+                                isInside, partitionPolicies.createOwnCondition(commands, row, isNewRow))),
+                        Expressions.TRUE)));
+    }
+
+    /** For each command, one permissive policy and all restrictive ones must hold. Commands with the same conditions share them. */
+    private Expression createOwnCondition(List<Privilege> commands, List<Expression> row, boolean isNewRow) {
         if (policies == null) {
             return Expressions.TRUE;
         }

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
+import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.SqlType;
@@ -131,11 +132,21 @@ final class TypeChanges {
                         && table.columns().stream().anyMatch(column::hasSameValues))
                 .map(ColumnDefinition::id)
                 .collect(Collectors.toSet());
-        return InsertBinder.createInsert(
-                context,
-                new WriteTarget(context, altered, null).keepGeneratedValues(keptIds),
-                List.of(),
-                new BoundQuery(scan, List.of(), newRow));
+        WriteTarget target = new WriteTarget(context, altered, null).keepGeneratedValues(keptIds);
+        target.skipChecks(altered.checks().stream()
+                .filter(check -> isUnaffected(check, altered))
+                .toList());
+        return InsertBinder.createInsert(context, target, List.of(), new BoundQuery(scan, List.of(), newRow));
+    }
+
+    /** Returns whether the stored rows have passed {@code check} with the values that they keep. It may be false by now, if it depends on the time. */
+    private boolean isUnaffected(CheckConstraint check, TableDefinition altered) {
+        return table.checks().contains(check)
+                && check.columnIds().stream()
+                        .allMatch(id -> altered.getColumnById(id).generation() == null
+                                && table.columns().contains(altered.getColumnById(id))
+                                && oldRow.get(table.columns().indexOf(altered.getColumnById(id)))
+                                        .equals(newValues.get(id)));
     }
 
     private Expression bindUsing(ExpressionSyntax syntax) {

@@ -162,7 +162,11 @@ final class WriteBinder {
         Expression condition =
                 new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(update.where(), "WHERE");
         List<Privilege> commands = target.listPolicyCommands(deletes ? Privilege.DELETE : Privilege.UPDATE);
-        Plan visibleRows = target.filterPartition(target.getPolicies().filterScan(scan, commands), oldRow);
+        Plan visibleRows = target.getPolicies()
+                .filterPartitionRows(
+                        target.filterPartition(target.getPolicies().filterScan(scan, commands), oldRow),
+                        oldRow,
+                        commands);
         target.setNewRowTest(row -> target.getPolicies().testNewRow(commands, row));
         Plan rows = SelectBinder.createFilter(
                 update.from().isEmpty() ? visibleRows : FromBinder.createCrossJoin(visibleRows, others.plan()),

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
@@ -64,6 +65,7 @@ final class WriteTarget {
     private final BitSet assignedIndexes = new BitSet();
     private Set<Integer> keptColumnIds = Set.of();
     private boolean keepsUniqueKeys;
+    private List<CheckConstraint> skippedChecks = List.of();
 
     private final List<Expression> namedValues = new ArrayList<>();
     private TablePolicies policies;
@@ -92,7 +94,15 @@ final class WriteTarget {
     WriteTarget applyRowSecurity(QualifiedName name) {
         isKnownUnread = context.getUnreadTargetOffsets().contains(name.offset());
         policies = new TablePolicies(context, table);
+        if (namedTable.isPartition()) {
+            policies.addPartition(namedTable);
+        }
         return this;
+    }
+
+    /** Exempts the new rows from {@code checks}. */
+    void skipChecks(List<CheckConstraint> checks) {
+        skippedChecks = checks;
     }
 
     TablePolicies getPolicies() {
@@ -421,7 +431,8 @@ final class WriteTarget {
                         new Expression.IsNull(inheritedValues.get(index))))
                 : new Expression.IsNull(row.get(index));
         Expression test = selectValue(
-                List.of(new Expression.When(newRowTest.apply(row), Checks.createTest(context, table, row, nullTests))),
+                List.of(new Expression.When(
+                        newRowTest.apply(row), Checks.createTest(context, table, row, nullTests, skippedChecks))),
                 Expressions.FALSE);
         if (table.isPartitioned()) {
             test = selectValue(List.of(new Expression.When(testPartition(row), test)), Expressions.FALSE);

@@ -19,9 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Describes partitions as PostgreSQL has them: as tables with their own copies of the constraints of their parent. */
-record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
+public record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
     /** Returns {@code relation}, with the serial defaults, checks, primary key and unique constraints of its parent if it is a partition. */
     static RelationDefinition inheritConstraints(SchemaCatalog catalog, RelationDefinition relation) {
         if (!(relation instanceof TableDefinition table) || !table.isPartition()) {
@@ -82,6 +83,27 @@ record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
                         columnPart,
                         Long.toHexString(ObjectIdentifiers.hashName(partition.name() + "/" + columnPart)) + "_" + label,
                         _ -> false);
+    }
+
+    /** A partition has the identity columns of its table, and pg_dump writes OVERRIDING SYSTEM VALUE for them. */
+    static Identity.@Nullable Kind findIdentityKind(
+            SchemaCatalog catalog, TableDefinition table, ColumnDefinition column) {
+        TableDefinition storage = catalog.getStorageTable(table);
+        return storage.findIdentity(
+                        table.isPartition()
+                                ? storage.columns().get(table.columns().indexOf(column))
+                                : column)
+                .map(Identity::kind)
+                .filter(kind -> kind != Identity.Kind.SERIAL || !table.isPartition())
+                .orElse(null);
+    }
+
+    /** Returns whether {@code table} is a partition whose copy of a primary key or unique constraint has {@code name}. */
+    public static boolean inheritsKey(SchemaCatalog catalog, TableDefinition table, String name) {
+        return table.isPartition()
+                && ((TableDefinition) inheritConstraints(catalog, table))
+                        .listIndexNames()
+                        .contains(name);
     }
 
     static List<IndexDefinition> listUniqueConstraints(TableDefinition table) {

@@ -185,11 +185,8 @@ final class SchemaRows {
                 .putAll(objectValues);
         int attributeCount = columns.size();
         if (relation instanceof TableDefinition table && oid == oids.getRelationOid(table)) {
-            columns.forEach(column -> addAttribute(
-                    oid,
-                    column.id(),
-                    column,
-                    table.findIdentity(column).map(Identity::kind).orElse(null)));
+            columns.forEach(column ->
+                    addAttribute(oid, column.id(), column, PartitionRows.findIdentityKind(catalog, table, column)));
             table.listDroppedColumnIds()
                     .forEach(id -> addRow(
                             "pg_attribute",

@@ -240,15 +240,24 @@ public record ConcurrentReferences(
         } else if (changedTableIds.contains(rebased.reference().parent().id())) {
             rebased.checkKeptParents(RowSelection.selectDifference(child, previous.child()), committed);
         }
-        if (dependentSegments.stream().mapToLong(TableSegment::getLiveRowCount).sum() <= MAX_LISTED_ROW_COUNT
-                || hasRemovedKeys(rebased, previous)) {
-            rebased.checkKeptParents(RowSelection.selectSegments(child, dependentSegments), previous);
+        if (dependentSegments.stream().mapToLong(TableSegment::getLiveRowCount).sum() > MAX_LISTED_ROW_COUNT) {
+            dependentSegments = selectAffectedSegments(dependentSegments, rebased, previous);
         }
+        rebased.checkKeptParents(RowSelection.selectSegments(child, dependentSegments), previous);
     }
 
-    private static boolean hasRemovedKeys(ReferenceSnapshot current, ReferenceSnapshot earlier) {
-        AtomicBoolean found = new AtomicBoolean();
-        current.forEachRemovedKeyBatch(earlier, _ -> found.set(true));
-        return found.get();
+    /** Returns those of the child's {@code segments} that may refer to a key which the parent has lost since {@code earlier}. */
+    private static List<TableSegment> selectAffectedSegments(
+            List<TableSegment> segments, ReferenceSnapshot current, ReferenceSnapshot earlier) {
+        LongList removedHashes = new LongArrayList();
+        current.forEachRemovedKeyBatch(earlier, keys -> {
+            if (removedHashes.size() <= MAX_LISTED_ROW_COUNT) {
+                removedHashes.addAll(hashKeys(current.reference().parent().id(), keys));
+            }
+        });
+        return segments.stream()
+                .filter(segment -> removedHashes.size() > MAX_LISTED_ROW_COUNT
+                        || (!removedHashes.isEmpty() && ChildKeyFilters.mayReferTo(current, segment, removedHashes)))
+                .toList();
     }
 }

@@ -25,6 +25,7 @@ import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.UniqueSearch;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -121,16 +122,34 @@ public record ReferenceSnapshot(TableStorage storage, TableReference reference, 
     /** Passes the key, in text format, of each of the child's {@code rows} that violates the constraint. */
     private void forEachOrphan(RowSelection rows, Consumer<List<@Nullable String>> consumer) {
         rows.forEachBatch(reference.getChildColumns(), keys -> {
-            BitSet present = findPresentKeys(convertKeys(keys));
-            for (int row = present.nextClearBit(0); row < keys.rowCount(); row = present.nextClearBit(row + 1)) {
-                int nullCount = countNulls(keys, row);
-                if (nullCount == 0
-                        || (reference.key().matchesFull()
-                                && nullCount < keys.columns().size())) {
-                    consumer.accept(ReferenceErrors.formatValues(keys, row));
-                }
+            RowBatch orphanKeys = selectOrphanKeys(keys);
+            for (int row = 0; row < orphanKeys.rowCount(); row++) {
+                consumer.accept(ReferenceErrors.formatValues(orphanKeys, row));
             }
         });
+    }
+
+    /** Returns those of the child's {@code keys} that violate the constraint. */
+    public RowBatch selectOrphanKeys(RowBatch keys) {
+        BitSet present = findPresentKeys(convertKeys(keys));
+        IntArrayList rows = new IntArrayList();
+        for (int row = present.nextClearBit(0); row < keys.rowCount(); row = present.nextClearBit(row + 1)) {
+            int nullCount = countNulls(keys, row);
+            if (nullCount == 0
+                    || (reference.key().matchesFull()
+                            && nullCount < keys.columns().size())) {
+                rows.add(row);
+            }
+        }
+        return keys.gather(rows.elements(), rows.size());
+    }
+
+    /** Throws 23503 if one of the child's {@code keys} violates the constraint. */
+    public void checkChildKeys(RowBatch keys) {
+        RowBatch orphanKeys = selectOrphanKeys(keys);
+        if (orphanKeys.rowCount() > 0) {
+            throw ReferenceErrors.createMissingParentError(reference, ReferenceErrors.formatValues(orphanKeys, 0));
+        }
     }
 
     /** Throws 23503 if one of the child's {@code rows} has a parent in {@code earlier}, but none here. */

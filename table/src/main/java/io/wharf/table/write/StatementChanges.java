@@ -15,6 +15,7 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.state.TableSubsets;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -54,6 +55,32 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
             }
         }
         return written;
+    }
+
+    /** Returns those of {@code addresses}, which are live in {@code before}, whose rows are uncommitted, or which the statement updated or deleted. */
+    public LongList selectDeletedAddresses(long[] addresses) {
+        TableState table = getView(after);
+        return LongList.of(Arrays.stream(addresses)
+                .filter(address -> address >= RowIdSpace.STAGED.firstId || !table.isLive(address))
+                .toArray());
+    }
+
+    /** Returns the changes without the deletes of the committed rows at {@code addresses}. */
+    public StatementChanges undoDeletes(LongList addresses) {
+        if (addresses.isEmpty()) {
+            return this;
+        }
+        MaskEdits edits = new MaskEdits(getView(after));
+        addresses.longStream().forEach(edits::restoreRow);
+        TableState restored = edits.buildTable();
+        StagedTable staged = after.getStagedTable(tableId);
+        return new StatementChanges(
+                before,
+                after.withStagedTable(
+                        restored,
+                        staged.withDeletes(
+                                staged.deletes().removeIds(MaskEdits.findDeletedIds(getView(after), restored)))),
+                tableId);
     }
 
     /** Returns the ids of the row versions that the statement deleted. */
@@ -149,6 +176,28 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
      * earlier statements' changes to it differ, it is error 40001.
      */
     public Workspace moveOnto(Workspace newBefore, RowBatch keys) {
+        Workspace moved = moveWithoutUniqueChecks(newBefore, keys);
+        checkUniqueIndexes(moved, keys);
+        return moved;
+    }
+
+    /** Throws 40001 if a concurrent row of {@code moved}, or one with one of {@code keys}, has the unique key of an uncommitted row. */
+    public void checkUniqueIndexes(Workspace moved, RowBatch keys) {
+        UniqueChecks checks = new UniqueChecks(before.getBase().getStorage(), getView(moved));
+        if (!after.getStagedTable(tableId).replacesRows()
+                && getCommitted(before).getChangeCount() != getCommitted(moved).getChangeCount()) {
+            checks.checkConcurrentRows(getCommitted(before).getCounters());
+        }
+        if (keys.rowCount() > 0) {
+            checks.checkRestoredRows(keys);
+        }
+    }
+
+    /**
+     * Like {@link #moveOnto}, for a caller that writes {@code keys} again and then calls {@link #checkUniqueIndexes}. Until then, their rows may
+     * have a unique key that the statement has moved to another row.
+     */
+    public Workspace moveWithoutUniqueChecks(Workspace newBefore, RowBatch keys) {
         checkDefinition(newBefore);
         TableState table = getView(after);
         StagedTable staged = after.getStagedTable(tableId)
@@ -171,7 +220,6 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
             table = restored;
         }
         Workspace moved = newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
-        new UniqueChecks(before.getBase().getStorage(), getView(moved)).checkRestoredRows(keys);
         return staged.replacesRows() || hasWrites(newBefore) ? copyRows(getView(newBefore), keys, moved) : moved;
     }
 
@@ -179,7 +227,7 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         return after.getStagedTable(tableId).replacesRows()
                 ? table
                 : new TableRebase(before.getBase().getStorage(), getCommitted(before), getCommitted(newBefore))
-                        .rebaseView(table);
+                        .rebaseRows(table);
     }
 
     private TableState restoreCommittedRows(TableState table, RowBatch keys) {
@@ -216,6 +264,7 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
                 .toArray();
         try (TableWriter writer = target.openWriter(tableId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
+            writer.skipUniqueChecks();
             writer.extendInlineLimit();
             writer.deleteRows(deletedAddresses, deletedAddresses.length);
             if (copiedAddresses.length > 0) {

@@ -35,13 +35,21 @@ final class TableRebase {
 
     /** Returns {@code newer} with the changes that {@code view} has over {@code older}, or throws 40001. */
     TableState rebaseView(TableState view) {
+        TableState rebased = rebaseRows(view);
+        if (older.getChangeCount() != newer.getChangeCount()) {
+            new UniqueChecks(storage, rebased).checkConcurrentRows(older.getCounters());
+        }
+        return rebased;
+    }
+
+    /** Like {@link #rebaseView}, without the checks of the unique indexes. */
+    TableState rebaseRows(TableState view) {
         TableState rebased = mergeSegments(view);
         if (older.getChangeCount() == newer.getChangeCount()) {
             return rebased;
         }
         List<TableSegment> addedSegments = rebased.listSegmentsAddedSince(older.getCounters());
         ConstraintChecks.checkAddedConstraints(storage, older.getDefinition(), rebased, addedSegments);
-        new UniqueChecks(storage, rebased).checkConcurrentRows(older.getCounters());
         List<TableSegment> stagedSegments = rebased.listSegments(RowIdSpace.STAGED);
         if (rebased.hasPrimaryKey() && !stagedSegments.isEmpty()) {
             for (TableSegment segment : addedSegments) {

@@ -31,6 +31,7 @@ import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.PersistentCatalog;
+import io.wharf.table.state.SequenceUses;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
@@ -478,7 +479,9 @@ public final class Workspace {
                 });
         guards.checkPartitions(base, newer);
         try {
-            return newer.applySchemaChanges(schemaChanges);
+            DatabaseState altered = newer.applySchemaChanges(schemaChanges);
+            SequenceUses.checkDrops(listDroppedIds(), newer.getCatalog(), altered.getCatalog());
+            return altered;
         } catch (WharfException exception) {
             throw TableErrors.createSerializationFailure(ChangeValidator.describeSchemaConflict(exception), null);
         }
@@ -602,6 +605,7 @@ public final class Workspace {
     private static List<Long> listDependencyIds(RelationDefinition relation) {
         List<Long> ids = new ArrayList<>(ObjectReferences.listIds(relation));
         relation.listSources().forEach(dependency -> ids.add(dependency.relationId()));
+        ids.addAll(SequenceUses.listIds(relation));
         return ids;
     }
 }

@@ -1,0 +1,85 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Conflicts of writes in WITH, of caught errors and of dropped sequences, and constraints that old rows may violate. */
+class ConstraintConflictTest extends EngineTestBase {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE accounts SET balance = 5 WHERE id = 1",
+                "UPDATE accounts SET balance = 100 WHERE id + 0 = 1"
+            })
+    void secondBlockThatChangesARowInWithFails(String update) {
+        String sql = "BEGIN; WITH changed AS (" + update + " RETURNING id) TABLE changed";
+        remote.execute(sql);
+        local.execute(sql + "; COMMIT");
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            INSERT INTO orders VALUES (3) # 23503 # INSERT INTO accounts VALUES (3, 0)
+            DELETE FROM accounts WHERE id = 1 # 23001 # DELETE FROM orders
+            SET CONSTRAINTS ALL DEFERRED; INSERT INTO orders VALUES (3); SET CONSTRAINTS ALL IMMEDIATE # 23503 # INSERT INTO accounts VALUES (3, 0)
+            ALTER TABLE loose ADD FOREIGN KEY (id) REFERENCES accounts # 23503 # INSERT INTO accounts VALUES (3, 0)
+            """)
+    void serializableCountsACaughtViolationAsARead(String failingSql, String sqlState, String concurrentSql) {
+        local.execute("""
+                CREATE TABLE orders (account_id bigint REFERENCES accounts ON DELETE RESTRICT DEFERRABLE);
+                INSERT INTO orders VALUES (1); CREATE TABLE loose AS SELECT 3 AS id; CREATE TABLE rejections (id int)""");
+        remote.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s");
+        remote.expectError(failingSql, sqlState);
+        remote.execute("ROLLBACK TO s; INSERT INTO rejections VALUES (1)");
+        local.execute(concurrentSql);
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            DROP SEQUENCE numbers # CREATE TABLE invoices (id bigint DEFAULT nextval('numbers'))
+            DROP TABLE owners # ALTER TABLE accounts ALTER balance SET DEFAULT nextval('numbers')
+            CREATE TABLE invoices (id bigint DEFAULT nextval('numbers')) # DROP SEQUENCE numbers
+            ALTER TABLE accounts ALTER balance SET DEFAULT nextval('numbers') # DROP SEQUENCE numbers
+            """)
+    void dropOfASequenceConflictsWithANewDefault(String blockSql, String concurrentSql) {
+        local.execute("CREATE TABLE owners (id bigint); CREATE SEQUENCE numbers OWNED BY owners.id");
+        remote.execute("BEGIN;" + blockSql);
+        local.execute(concurrentSql);
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "PRIMARY KEY"})
+    void notValidKeyAcceptsOnlyTheOldOrphans(String key) {
+        local.execute(
+                "CREATE TABLE stops (id int " + key + ", account_id int); INSERT INTO stops VALUES (1, 99), (2, 1);"
+                        + "ALTER TABLE stops ADD FOREIGN KEY (account_id) REFERENCES accounts NOT VALID");
+        local.expectError("UPDATE stops SET account_id = 100 - account_id", "23503");
+        local.expectError("WITH gone AS (DELETE FROM stops WHERE id = 1) INSERT INTO stops VALUES (3, 99)", "23503");
+        local.expectError(
+                "MERGE INTO stops t USING (VALUES (1), (3)) s (id) ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (3, 99)",
+                "23503");
+        local.execute("UPDATE stops SET id = id + 1, account_id = account_id + 0");
+        local.execute(
+                "WITH added AS (UPDATE stops SET account_id = 100 - account_id) INSERT INTO accounts VALUES (99, 0)");
+    }
+
+    @Test
+    void rewriteTestsOnlyNewAndAffectedChecks() {
+        local.execute("""
+                SET app.level = '1';
+                CREATE TABLE offers (id int, level int CHECK (level >= current_setting('app.level')::int));
+                INSERT INTO offers VALUES (1, 1); SET app.level = '2'""");
+        local.execute("ALTER TABLE offers ADD CHECK (id > 0); ALTER TABLE offers ALTER id TYPE bigint USING id + 1");
+        local.expectError("ALTER TABLE offers ADD CHECK (id < 0)", "23514");
+        local.expectError("ALTER TABLE offers ALTER id TYPE bigint USING -id", "23514");
+        local.expectError("ALTER TABLE offers ALTER level TYPE int USING level - 1", "23514");
+        assertThat(local.query("TABLE offers")).containsExactly("2|1");
+    }
+}
