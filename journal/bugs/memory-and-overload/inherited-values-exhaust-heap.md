@@ -10,8 +10,9 @@ a compaction after an update of only the large rows each ended the node. After a
 **Fix.** `SliceSizer` runs each such read under an `AllocationBudget`, which now includes the helper threads. Vectors charge the pool before they
 allocate. A slice that exceeds a sixteenth of the heap, or the pool, is read again with fewer rows, and later slices follow the measured
 size. The general executor and key joins must choose their batches in advance, so `RowSizes` measures the rows for them. Any other reader gets 53200 beyond an eighth of the heap.
+Rewrites, key joins and page scans of complete files use the same slices, since a mean hides skewed values there too.
 Better estimates were rejected: no descriptor has the size of a single value, and files of earlier releases could not get one.
 
 **Cost.** A node's first scan or key join of the variable-length columns of a partial segment resolves them twice. Skewed sizes repeat some reads.
 
-**Test.** `PartialRowHeapTest`, `PartAssemblerTest`.
+**Test.** `PartialRowHeapTest`, `WideRowTest.readsSkewedValuesInSlices`, `PartAssemblerTest`.

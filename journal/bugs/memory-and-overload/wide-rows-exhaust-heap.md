@@ -9,7 +9,7 @@
 **Fix.** A point write stops collecting rows at 16 MiB, and streams them from its query instead; a driver's batch then runs one by one. Key joins and page scans read about 4 MiB at a time,
 by each file's mean value sizes. A lookup or a cached column of over a sixteenth of the heap goes to DuckDB. Expressions that expand one batch of a key join beyond that get 53200.
 
-**Limit.** Mean sizes miss a few large values among many small ones. One file still bounds those to 192 MiB.
+**Limit.** Mean sizes miss a few large values among many small ones. Key joins, page scans and rewrites now [divide such reads](inherited-values-exhaust-heap.md) by their real size.
 
 **Cost.** A wide point write reads its first 16 MiB twice, and may skip serial values.
 

@@ -3,6 +3,7 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -10,9 +11,11 @@ import io.wharf.maintenance.MaintenanceService;
 import io.wharf.table.Segment;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
+import java.time.Duration;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -187,6 +190,33 @@ class FollowerHeapTest extends InProcessCluster {
                     .isLessThan(3 * MAX_TAIL_BYTES);
         }
         assertThat(table.readCounters()).hasSize(40_000);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the takeover of unflushed partial rows")
+    void smallNodeBoundsItsPartialRowsAfterTakeover() {
+        CounterTable writer = owner.openCounters(DATABASE);
+        writer.sealTail();
+        try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
+            writer.database.commitMaintenance(writer.prepareCompaction(snapshot, false));
+        }
+        for (long firstId = 0; firstId < 12_000; firstId += 4000) {
+            try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
+                writer.commitWorkspace(CounterTable.stagePartialUpdate(
+                        Workspace.begin(snapshot.getState()),
+                        LongStream.range(firstId, firstId + 4000).toArray(),
+                        2L));
+            }
+        }
+        failOverToFollower();
+        Awaitility.await("the takeover of unflushed partial rows")
+                .atMost(Duration.ofSeconds(10))
+                .until(() -> follower.ownsDatabase(table));
+        try (PinnedSnapshot snapshot = table.acquireSnapshot()) {
+            assertThat(snapshot.getState().measureTailHeapBytes())
+                    .as("the partial rows in the heap of the new owner")
+                    .isLessThan(3 * MAX_TAIL_BYTES);
+        }
     }
 
     /** The limit of a takeover admits more unflushed rows than an owner accepts writes with, or has the heap to checkpoint. */

@@ -56,6 +56,31 @@ class WideRowTest {
         }
     }
 
+    /** Each file has 150 MB in a few consecutive rows, which its mean size hides. */
+    @Test
+    void readsSkewedValuesInSlices(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = startCluster(directory);
+                Connection connection = cluster.openConnection(NODE_ID)) {
+            TestCluster.executeSql(connection, "CREATE TABLE documents (id int PRIMARY KEY, status int, body text)");
+            for (int firstId = 0; firstId < 400_000; firstId += 100_000) {
+                TestCluster.executeSql(
+                        connection,
+                        "INSERT INTO documents SELECT i, 0, repeat(md5(i::text), CASE WHEN i %% 100000 < 1500 THEN 3125 ELSE 1 END) FROM generate_series(%d, %d) i"
+                                .formatted(firstId, firstId + 99_999));
+            }
+            for (String sql : List.of(
+                    "CREATE TABLE changes AS SELECT generate_series(0, 399999) AS id",
+                    "UPDATE documents SET status = length(body) FROM changes WHERE changes.id = documents.id",
+                    "DELETE FROM documents WHERE id % 100000 = 0",
+                    "VACUUM FULL documents")) {
+                TestCluster.executeSql(connection, sql);
+            }
+            assertThat(TestCluster.queryLong(
+                            connection, "SELECT sum(status) FROM documents WHERE status = length(body)"))
+                    .isEqualTo(4 * (1499 * 100_000L + 98_500 * 32));
+        }
+    }
+
     private static TestCluster startCluster(Path directory) throws Exception {
         Path configurationFile = Files.writeString(directory.resolve("test.toml"), """
                 [local]

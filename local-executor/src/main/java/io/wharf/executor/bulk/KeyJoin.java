@@ -1,5 +1,6 @@
 package io.wharf.executor.bulk;
 
+import com.google.common.collect.Iterators;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.BatchList;
@@ -17,8 +18,8 @@ import io.wharf.table.SegmentData;
 import io.wharf.table.index.BulkKeyLookup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class KeyJoin implements TaskStream.TaskSource {
     private final ExecutionContext context;
     private final long maxWindowBytes;
     private final Runnable releaseAction;
-    private final ArrayDeque<Supplier<List<RowBatch>>> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Supplier<Iterator<List<RowBatch>>>> tasks = new ArrayDeque<>();
     private boolean exhausted;
 
     /** Closing it closes {@code source} and runs {@code releaseAction}. */
@@ -69,7 +70,7 @@ final class KeyJoin implements TaskStream.TaskSource {
     }
 
     @Override
-    public @Nullable Supplier<List<RowBatch>> createNextTask() {
+    public @Nullable Supplier<Iterator<List<RowBatch>>> createNextTask() {
         if (tasks.isEmpty() && !exhausted) {
             BatchList window = readWindow();
             List<Integer> keyIndexes =
@@ -95,21 +96,21 @@ final class KeyJoin implements TaskStream.TaskSource {
         }
     }
 
-    private List<RowBatch> joinSlice(BatchList window, TargetOrder.Slice slice) {
-        int rowCount = slice.rowNumbers().length;
-        IntFunction<ColumnVector> sourceVectors = window.selectRows(slice.rowNumbers());
+    private Iterator<List<RowBatch>> joinSlice(BatchList window, TargetOrder.Slice slice) {
         SegmentData segment = slice.segment();
         if (segment == null) {
-            return merge.computeUnmatchedChanges(rowCount, sourceVectors, context);
+            return Iterators.singletonIterator(merge.computeUnmatchedChanges(
+                    slice.rowNumbers().length, window.selectRows(slice.rowNumbers()), context));
         }
         List<Symbol> symbols = merge.getTargetColumns();
-        RowBatch targetRows = targetColumns.readRows(segment, symbols, slice.positions());
-        ColumnVector addresses = createAddresses(segment.getFirstRowId(), slice.positions());
-        return merge.computeMatchedChanges(
-                rowCount,
-                sourceVectors,
-                symbol -> symbols.contains(symbol) ? targetRows.getColumn(symbols.indexOf(symbol)) : addresses,
-                context);
+        return Iterators.transform(targetColumns.readSlices(segment, symbols, slice.positions()), target -> {
+            ColumnVector addresses = createAddresses(segment.getFirstRowId(), target.selectEntries(slice.positions()));
+            return merge.computeMatchedChanges(
+                    target.rows().rowCount(),
+                    window.selectRows(target.selectEntries(slice.rowNumbers())),
+                    symbol -> symbols.contains(symbol) ? target.rows().getColumn(symbols.indexOf(symbol)) : addresses,
+                    context);
+        });
     }
 
     private static ColumnVector createAddresses(long firstAddress, int[] positions) {

@@ -1,6 +1,7 @@
 package io.wharf.executor.bulk;
 
 import com.google.common.base.Strings;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.plan.Plan;
@@ -12,18 +13,32 @@ import io.wharf.table.RowReader;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import io.wharf.table.partial.RowSizes;
+import io.wharf.table.partial.SliceSizer;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /** Reads the outputs of a table scan at chosen positions of a segment. */
 record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
+    /** The rows at the entries of some positions from {@code startIndex}. */
+    record RowSlice(int startIndex, RowBatch rows) {
+        /** Returns this slice's part of {@code entries}, which has one for each of the positions. */
+        int[] selectEntries(int[] entries) {
+            return Arrays.copyOfRange(entries, startIndex, startIndex + rows.rowCount());
+        }
+    }
+
     private static final int MAX_READ_BYTES = 4 << 20;
+
+    /** Bounds the fixed-length values of a read of very many columns. */
+    private static final long MAX_WIDE_READ_BYTES = MemoryPool.HEAP.getHeapBytes() / 64;
 
     /** Returns whether reading a few rows of any of {@code segments} is cheap. */
     static boolean allowRandomAccess(List<Segment> segments) {
         return segments.stream().allMatch(segment -> !(segment.data() instanceof DataFile file) || file.isPaged());
     }
 
-    /** Returns how many rows of {@code segment} one call of {@link #readRows} should read at most. */
+    /** Returns how many rows of {@code segment} one call of {@link #readSlices} should read at most. */
     int computeMaxRowCount(SegmentData segment, List<Symbol> symbols) {
         if (segment.inheritsAnyColumn(listColumns(symbols))) {
             return RowSizes.computeMaxRowCount(segment, listColumns(symbols));
@@ -39,7 +54,8 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
                             : Strings.nullToEmpty(column.missingValueText()).length();
             };
         }
-        return (int) Math.max(1, MAX_READ_BYTES / Math.max(1, rowBytes));
+        long fixedBytes = (long) Long.BYTES * Math.max(1, symbols.size());
+        return (int) Math.max(1, Math.min(MAX_READ_BYTES / Math.max(1, rowBytes), MAX_WIDE_READ_BYTES / fixedBytes));
     }
 
     private List<ColumnDefinition> listColumns(List<Symbol> symbols) {
@@ -48,9 +64,17 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
                 .toList();
     }
 
-    /** {@code symbols} are columns of the scan, and {@code positions} ascend. */
-    RowBatch readRows(SegmentData segment, List<Symbol> symbols, int[] positions) {
+    /** Yields several slices only if the rows are much larger than estimated. {@code symbols} are columns of the scan, and {@code positions} ascend. */
+    Iterator<RowSlice> readSlices(SegmentData segment, List<Symbol> symbols, int[] positions) {
         List<ColumnDefinition> columns = listColumns(symbols);
+        return SliceSizer.iterateSlices(
+                positions.length,
+                positions.length,
+                (start, end) ->
+                        new RowSlice(start, readRows(segment, columns, Arrays.copyOfRange(positions, start, end))));
+    }
+
+    private RowBatch readRows(SegmentData segment, List<ColumnDefinition> columns, int[] positions) {
         return switch (segment) {
             case DataFile file when !columns.isEmpty() -> files.readRows(file, columns, positions);
             case DataFile _ -> new RowBatch(List.of(), positions.length);

@@ -1,11 +1,13 @@
 package io.wharf.executor.bulk;
 
+import com.google.common.collect.Iterators;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.Segment;
 import io.wharf.table.parquet.ParquetWriter;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,7 +37,7 @@ final class SourceScan implements TaskStream.TaskSource {
     }
 
     @Override
-    public @Nullable Supplier<List<RowBatch>> createNextTask() {
+    public @Nullable Supplier<Iterator<List<RowBatch>>> createNextTask() {
         if (segmentIndex == segments.size()) {
             return null;
         }
@@ -46,12 +48,9 @@ final class SourceScan implements TaskStream.TaskSource {
                 start + Math.min(TASK_ROW_COUNT, columns.computeMaxRowCount(segment.data(), symbols)));
         position = end == segment.data().getRowCount() ? 0 : end;
         segmentIndex += position == 0 ? 1 : 0;
-        return () -> {
-            int[] positions = listLivePositions(segment.deletions(), start, end);
-            return positions.length == 0
-                    ? List.of()
-                    : projection.apply(columns.readRows(segment.data(), symbols, positions));
-        };
+        return () -> Iterators.transform(
+                columns.readSlices(segment.data(), symbols, listLivePositions(segment.deletions(), start, end)),
+                slice -> projection.apply(slice.rows()));
     }
 
     private static int[] listLivePositions(DeletionMask deletions, int start, int end) {

@@ -5,6 +5,8 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.cache.ReadStatistics;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class TaskStream implements RowStream {
     /** Called by the reader's thread. */
     interface TaskSource extends AutoCloseable {
-        /** Returns null after the last task. */
+        /** Returns null after the last task. A worker computes the first step of a task, and each further one when the reader needs it. */
         @Nullable
-        Supplier<List<RowBatch>> createNextTask();
+        Supplier<Iterator<List<RowBatch>>> createNextTask();
 
         @Override
         default void close() {}
@@ -27,10 +29,14 @@ final class TaskStream implements RowStream {
     /** A thread pool, and how many tasks one stream may have running or unread. */
     record Workers(Executor executor, int maxPendingCount) {}
 
+    private record Step(List<RowBatch> batches, Iterator<List<RowBatch>> remainingSteps) {}
+
+    private static final Step EMPTY_STEP = new Step(List.of(), Collections.emptyIterator());
+
     private final TaskSource tasks;
     private final Workers workers;
     private final Cancellation cancellation;
-    private final ArrayDeque<CompletableFuture<List<RowBatch>>> pendingResults = new ArrayDeque<>();
+    private final ArrayDeque<CompletableFuture<Step>> pendingResults = new ArrayDeque<>();
     private final ArrayDeque<RowBatch> batches = new ArrayDeque<>();
     private boolean exhausted;
     private volatile boolean closed;
@@ -50,7 +56,11 @@ final class TaskStream implements RowStream {
                 return null;
             }
             try {
-                batches.addAll(pendingResults.removeFirst().join());
+                Step step = pendingResults.removeFirst().join();
+                batches.addAll(step.batches);
+                if (step.remainingSteps.hasNext()) {
+                    pendingResults.addFirst(submitStep(step::remainingSteps));
+                }
             } catch (CompletionException exception) {
                 throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
             }
@@ -64,7 +74,7 @@ final class TaskStream implements RowStream {
         if (!closed) {
             closed = true;
             pendingResults.forEach(
-                    result -> result.exceptionally(_ -> List.of()).join());
+                    result -> result.exceptionally(_ -> EMPTY_STEP).join());
             pendingResults.clear();
             tasks.close();
         }
@@ -72,13 +82,22 @@ final class TaskStream implements RowStream {
 
     private void submitTasks() {
         while (!exhausted && pendingResults.size() < workers.maxPendingCount) {
-            Supplier<List<RowBatch>> task = tasks.createNextTask();
+            Supplier<Iterator<List<RowBatch>>> task = tasks.createNextTask();
             exhausted = task == null;
             if (task != null) {
-                pendingResults.addLast(CompletableFuture.supplyAsync(
-                        () -> closed ? List.of() : cancellation.runWithCancellableWaits(task),
-                        ReadStatistics.wrapExecutor(workers.executor)));
+                pendingResults.addLast(submitStep(task));
             }
         }
+    }
+
+    private CompletableFuture<Step> submitStep(Supplier<Iterator<List<RowBatch>>> task) {
+        return CompletableFuture.supplyAsync(
+                () -> closed
+                        ? EMPTY_STEP
+                        : cancellation.runWithCancellableWaits(() -> {
+                            Iterator<List<RowBatch>> steps = task.get();
+                            return steps.hasNext() ? new Step(steps.next(), steps) : EMPTY_STEP;
+                        }),
+                ReadStatistics.wrapExecutor(workers.executor));
     }
 }

@@ -14,10 +14,12 @@ import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.parquet.ParquetReader;
 import io.wharf.table.parquet.ParquetWriter;
+import io.wharf.table.partial.SliceSizer;
 import io.wharf.table.state.StoredFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -109,19 +111,22 @@ final class PagedRowReader {
                 .sum();
         int batchRowCount = Math.clamp(MAX_FETCH_BYTES / (largeValueBytes + 1), 1, ParquetWriter.PAGE_ROW_COUNT);
         return new RowStream() {
-            private int position;
+            private final Iterator<RowBatch> batches =
+                    SliceSizer.iterateSlices(file.getRowCount(), batchRowCount, this::readRange);
             private int fetchedGroupCount;
 
             @Override
             public @Nullable RowBatch readBatch() {
-                int start = position;
-                position = Math.min(file.getRowCount(), start + batchRowCount);
-                for (; (long) fetchedGroupCount * ParquetWriter.ROW_GROUP_ROW_COUNT < position; fetchedGroupCount++) {
+                return batches.hasNext() ? batches.next() : null;
+            }
+
+            private RowBatch readRange(int start, int end) {
+                for (; (long) fetchedGroupCount * ParquetWriter.ROW_GROUP_ROW_COUNT < end; fetchedGroupCount++) {
                     pagedFile.fetchChunks(columns, fetchedGroupCount, fetchedGroupCount + 1);
                     var _ = pagedFile.prefetchChunks(
                             columns, fetchedGroupCount + 1, fetchedGroupCount + 2, () -> false);
                 }
-                return start == position ? null : readColumns(reader, columns, Indexes.createRange(start, position));
+                return readColumns(reader, columns, Indexes.createRange(start, end));
             }
 
             @Override

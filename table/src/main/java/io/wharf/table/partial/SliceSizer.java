@@ -10,7 +10,9 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -69,20 +71,40 @@ public final class SliceSizer {
     /** Like {@link #forEachSlice}, but ends with false at the first slice that {@code isAccepted} rejects. */
     public static <T> boolean acceptsAllSlices(
             int rowCount, int maxSliceRowCount, RangeReader<T> reader, Predicate<T> isAccepted) {
-        SliceSizer sizer = new SliceSizer(maxSliceRowCount, maxSliceRowCount);
-        for (int position = 0; position < rowCount; ) {
-            int start = position;
-            int count = Math.min(sizer.rowCount, rowCount - start);
-            T slice = sizer.tryStep(count, () -> reader.readRange(start, start + count));
-            if (slice != null) {
-                sizer.finishSlice(count);
-                position += count;
-                if (!isAccepted.test(slice)) {
-                    return false;
-                }
+        Iterator<T> slices = iterateSlices(rowCount, maxSliceRowCount, reader);
+        while (slices.hasNext()) {
+            if (!isAccepted.test(slices.next())) {
+                return false;
             }
         }
         return true;
+    }
+
+    /** Like {@link #forEachSlice}, but reads each slice on demand. */
+    public static <T> Iterator<T> iterateSlices(int rowCount, int maxSliceRowCount, RangeReader<T> reader) {
+        SliceSizer sizer = new SliceSizer(maxSliceRowCount, maxSliceRowCount);
+        return new Iterator<>() {
+            private int position;
+
+            @Override
+            public boolean hasNext() {
+                return position < rowCount;
+            }
+
+            @Override
+            public T next() {
+                while (hasNext()) {
+                    int count = Math.min(sizer.rowCount, rowCount - position);
+                    T slice = sizer.tryStep(count, () -> reader.readRange(position, position + count));
+                    if (slice != null) {
+                        sizer.finishSlice(count);
+                        position += count;
+                        return slice;
+                    }
+                }
+                throw new NoSuchElementException();
+            }
+        };
     }
 
     /** Returns all {@code rowCount} rows in one batch, and charges the enclosing query. Throws 53200 beyond {@link #MAX_RESULT_BYTES}. */

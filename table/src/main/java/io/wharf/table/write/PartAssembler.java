@@ -149,6 +149,7 @@ public final class PartAssembler {
                 .setDatabasePrefix(scope.databasePrefix())
                 .setVersion(scope.version())
                 .setTable(encodeSubset(table, unmasked))
+                .setCounters(original.encodeCounters())
                 .build()
                 .toByteString();
     }

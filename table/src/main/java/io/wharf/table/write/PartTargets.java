@@ -19,7 +19,10 @@ public final class PartTargets {
 
     public static Target decodeTarget(TableStorage storage, ByteString bytes) throws InvalidProtocolBufferException {
         PartTarget target = PartTarget.parseFrom(bytes);
-        TableState table = TableSubsets.decodeTable(storage, target.getTable());
+        TableState subset = TableSubsets.decodeTable(storage, target.getTable());
+        // An address is at most the id of its row, so each final row is final here too.
+        TableState table = subset.withCounters(
+                subset.getCounters().withBaseLimits(TableState.decodeCounters(target.getCounters())), 0);
         return new Target(
                 table.getDefinition(),
                 Workspace.begin(DatabaseState.createEmpty(storage, target.getDatabasePrefix())
