@@ -202,4 +202,17 @@ class FunctionBodyTest extends AccessTestBase {
 
         assertThat(local.queryValue("SELECT sum(fee) FROM fees")).isEqualTo(expectedTotal);
     }
+
+    @Test
+    void functionOfAnEarlierReleaseKeepsCallingTheFunctionThatALaterBuiltInHides() {
+        local.execute("""
+                CREATE FUNCTION crc32(content bytea) RETURNS bigint RETURN -1;
+                CREATE FUNCTION compute_checksum() RETURNS bigint RETURN crc32(''::bytea)""");
+        assertThat(local.queryValue("SELECT compute_checksum()")).isEqualTo("0");
+        removeResolutions();
+        assertThat(local.queryValue("SELECT compute_checksum()")).isEqualTo("-1");
+
+        local.execute("ALTER FUNCTION early.crc32 RENAME TO own_crc32");
+        assertThat(local.queryValue("SELECT compute_checksum()")).isEqualTo("-1");
+    }
 }

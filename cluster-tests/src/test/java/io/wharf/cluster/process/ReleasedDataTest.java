@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.catalog.Catalog;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.common.ClusterFormat;
@@ -174,6 +175,26 @@ class ReleasedDataTest {
             assertThat(cluster.queryLong(NODE_ID, "INSERT INTO orders DEFAULT VALUES RETURNING id"))
                     .isBetween(3L, 100L);
             cluster.runWharf("verify");
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "ids in both tables")
+    void separatedGeneratorsYieldDifferentValues(@TempDir Path directory) throws Exception {
+        unpackFixture("72a5b8e-shared-generators", Files.createDirectory(directory.resolve("cluster")));
+        Properties login = new Properties();
+        login.putAll(Map.of("user", "reader", "password", "secret"));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest");
+                Connection reader = cluster.openConnection(NODE_ID, "wharf", login)) {
+            String insertSql = "INSERT INTO %s (quantity) SELECT -1 FROM generate_series(1, 1000)";
+            TestCluster.executeSql(reader, insertSql.formatted("copied"));
+            cluster.executeSql(NODE_ID, insertSql.formatted("orders"));
+
+            assertThat(cluster.queryLong(
+                            NODE_ID,
+                            "SELECT count(*) FROM orders JOIN copied USING (id, quantity) WHERE quantity = -1"))
+                    .as("ids in both tables")
+                    .isZero();
         }
     }
 

@@ -459,6 +459,19 @@ final class BindContext {
         return isInFunction() && !isInStoredText() ? expandedFunctions.getLast().findFixedNames() : Optional.empty();
     }
 
+    /** Returns whether the current text is a body whose names should have been resolved when the owner of {@code callee} stored it. */
+    boolean isInUnresolvedBodyOfOwner(FunctionDefinition callee) {
+        return isInFunction()
+                && !isInStoredText()
+                && FunctionBodies.lacksResolution(expandedFunctions.getLast())
+                && environment
+                        .catalog()
+                        .findRelation(expandedFunctions.getLast().id())
+                        .equals(Optional.of(expandedFunctions.getLast()))
+                && PastReferences.findOwner(environment.catalog(), callee)
+                        .equals(PastReferences.findOwner(environment.catalog(), expandedFunctions.getLast()));
+    }
+
     /** Returns whether the current text is a body with a search path of its own. */
     boolean hasBodySearchPath() {
         return bodySearchPath != null && !isInStoredText();

@@ -112,7 +112,7 @@ public final class FunctionBodies {
         });
     }
 
-    private static boolean lacksResolution(FunctionDefinition function) {
+    static boolean lacksResolution(FunctionDefinition function) {
         return function.resolution() == null
                 && function.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY);
     }

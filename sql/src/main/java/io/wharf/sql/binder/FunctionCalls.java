@@ -36,6 +36,9 @@ final class FunctionCalls {
     private static final Set<String> DEFINITION_CLAUSE_NAMES =
             Set.of("check constraints", "DEFAULT expressions", GeneratedColumns.CLAUSE_NAME);
 
+    /** The built-in functions that are newer than the first release with SQL functions. In a body of that release, such a name meant a user's function. */
+    private static final Set<String> LATER_BUILT_IN_NAMES = Set.of("crc32");
+
     /** {@code arguments} lacks the indexes of the parameters that take their defaults. */
     record Match(FunctionDefinition function, Map<Integer, Expression> arguments) {
         boolean returnsSet() {
@@ -84,6 +87,9 @@ final class FunctionCalls {
                 .toList();
         if (matches.isEmpty()
                 || (call.name().getQualifier() == null
+                        && !(LATER_BUILT_IN_NAMES.contains(call.name().getLastPart())
+                                && context.isInUnresolvedBodyOfOwner(
+                                        matches.getFirst().function()))
                         && prefersBuiltIn(matches.getFirst(), Coercions.getTypes(values)))) {
             return null;
         }
