@@ -59,3 +59,13 @@ SELECT s ~ '(?:)abc', s !~ 'abc(?:)', s ~ '^(?:)' FROM (SELECT i || 'abc' || i A
 CREATE TABLE positions AS SELECT i AS id, i % 10 AS day, CASE WHEN i / 5000 % 2 = 0 THEN 'EUR' ELSE 'USD' END AS currency FROM generate_series(0, 299999) i;
 CREATE TABLE rates AS SELECT i AS day, i + 5 AS rate FROM generate_series(0, 9) i;
 SELECT count(*), sum(rate) FROM (SELECT id, CASE WHEN currency = 'USD' THEN 1 ELSE rate END AS rate FROM positions JOIN rates USING (day)) converted WHERE id * rate % 997 < 1;
+-- NULL is an absent row, not a row of one NULL field.
+CREATE TABLE single_labels (label text);
+INSERT INTO single_labels VALUES ('a'), (NULL);
+CREATE TABLE keyed_rates (id int PRIMARY KEY, amount int);
+INSERT INTO keyed_rates VALUES (1, NULL);
+SELECT t <> NULL, NULL = t, t IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM t FROM single_labels t;
+SELECT n, r = NULL, r IS DISTINCT FROM NULL FROM generate_series(1, 2) n LEFT JOIN keyed_rates r ON id = n ORDER BY n;
+SELECT t = 9 FROM single_labels t;
+DELETE FROM single_labels t WHERE t <> NULL;
+SELECT gcd(12.0, 18.0), gcd(-1.50, 0.4), gcd(0.0, 0), lcm(1.5, 0.40), lcm(0, 2.5), gcd(12::smallint, 18), lcm(4, 6::bigint);

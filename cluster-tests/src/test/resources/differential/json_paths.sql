@@ -89,3 +89,21 @@ SELECT v FROM d, jsonb_path_query(j, '$.a[*].abs()', '{}', true) v;
 SELECT jsonb_path_query_first(j, '$.a[*]'), jsonb_path_query_first(j, '$.z'), jsonb_path_exists(j, '$.z'), jsonb_path_match(j, '$.s == 1') FROM d;
 SELECT j @? '$.a', j @? 'strict $.z', j @@ '$.a[0] == 1', j @@ '$.a' FROM d;
 SELECT jsonb_path_match(j, '$.a') FROM d;
+-- In lax mode, a test of existence ends at its first item.
+SELECT d @? '$.w[*].double()', d @? 'strict $.w[*].double()', d @@ 'exists($.w[*].double())' FROM (VALUES ('{"w": ["1.5", "n/a"]}'::jsonb), ('{"w": ["n/a", "1"]}'), ('{"w": []}')) v (d);
+SELECT jsonb_path_exists('["12", "unknown"]', '$[*].double() ? (@ > 10)');
+SELECT jsonb_path_exists('["12", "unknown"]', 'strict $[*].double() ? (@ > 10)');
+-- The filters after .** ignore structural errors too.
+SELECT jsonb_path_query_array('{"a": {"b": 1}, "c": {"d": [2]}}', 'strict $.** ? (!exists(@.b))');
+SELECT jsonb_path_query_array('{"a": {"b": 1}, "c": {"d": [2]}}', 'strict $.** ? (!(@.b == 1))');
+SELECT jsonb_path_query_array('{"a": {"b": 1}, "c": {"d": [2]}}', 'strict $.** ? ((@.b == 1) is unknown)');
+SELECT jsonb_path_query_array('{"a": {"b": 1}, "c": {"d": [2]}}', 'strict $.**.type().x');
+SELECT jsonb_path_query_array('{"a": {"b": 1}, "c": {"d": [2]}}', 'strict $ ? ((@.**.b == 1) && (@.x == 1) is unknown)');
+SELECT jsonb_path_query_array('["ab"]', '$[*] ? (@ starts with $p)', '{"p": ["a"]}');
+SELECT jsonb_path_query_array('{"a": [1, 2], "i": [1]}', '$.a[$.i]');
+SELECT '["a.b"]'::jsonb @? '$[*] ? (@ like_regex "^a\.b")', jsonb_path_query_array('1', '"\x78\u0041\u{1F600}\ud83d\ude00\v\q\"\\\n"');
+SELECT jsonb_path_query_array('1', '.5 + 1. + 0x1_0 + 0o7 + 0b11 + 1_000 + 1.e1'), jsonb_path_query_array('{"€": 1, "a b": 2}', '$.€ /* the price */ + $."a b"');
+SELECT jsonb_path_query_array('1', '$1 + $"x y"', '{"1": 1, "x y": 2}');
+SELECT jsonb_path_query_array('1', '010');
+SELECT jsonb_path_query_array('1', '"\u12"');
+SELECT jsonb_path_query_array('1e400', '$.double()');

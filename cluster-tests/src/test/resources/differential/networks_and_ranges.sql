@@ -34,3 +34,6 @@ RESET timezone;
 SELECT z, z::text, '[2024-01-01,)'::tstzrange FROM spans WHERE id = 1;
 TABLE summer;
 SELECT typname, typtype, typcategory, typstorage, rngsubtype FROM pg_type LEFT JOIN pg_range ON rngtypid = oid WHERE typname IN ('inet', 'cidr', 'daterange', 'tstzrange') ORDER BY 1;
+-- Without a prefix length, a cidr has that of its class, or of its octets.
+SELECT t::cidr FROM unnest(ARRAY['10', '10.1', '10.1.2', '10.1.2.3', '128', '128.1.2', '192', '192.168.1', '224', '224.1', '225', '240', '10/16']) t;
+SELECT '10.1'::inet;

@@ -30,3 +30,8 @@ SELECT 'k{2' ~ 'k{2';
 SELECT 'k' ~ 'k{1,256}';
 SELECT 'k' ~ '\x{6b}';
 SELECT f, regexp_replace(E'a\nb\nab', '^b|a.b|a[^x]', '-', 'g' || f), regexp_like(E'a\n' || f, '(?p)a.'), regexp_like(E'a\n' || f, '.^w', 'w') FROM unnest('{n,s,p,w}'::text[]) f ORDER BY 1;
+-- The optional arguments of regexp_instr and regexp_substr.
+SELECT regexp_instr('éabcabc', '(b)(x)?(C)', s, n, e, 'i', g), regexp_substr('éabcabc', '(b)(x)?(C)', s, n, 'i', g) FROM generate_series(1, 10, 3) s, generate_series(1, 3) n, generate_series(0, 1) e, generate_series(0, 4) g ORDER BY s, n, e, g;
+SELECT regexp_instr('abcabc', 'b', 3), regexp_instr('abc', 'b', 1, 1, 1, '', 1), regexp_substr('abc', 'b', 1, 1, '', 1);
+SELECT regexp_instr('abc', 'b', 1, 1, 2);
+SELECT regexp_substr('abc', 'b', 1, 1, '', -1);

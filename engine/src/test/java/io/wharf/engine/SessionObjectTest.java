@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class SessionObjectTest extends EngineTestBase {
     @Test
+    void discardAllForgetsTheValuesOfSequences() {
+        local.execute("CREATE SEQUENCE numbers; CREATE SEQUENCE others; SELECT nextval('others'), nextval('numbers')");
+
+        local.execute("DISCARD ALL");
+
+        local.expectError("SELECT lastval()", "55000");
+        local.expectError("SELECT currval('others')", "55000");
+    }
+
+    @Test
     void fetchesFromCursorsOwnSnapshot() {
         local.execute("INSERT INTO accounts SELECT g, 0 FROM generate_series(3, 6) g");
         local.execute("BEGIN; DECLARE c CURSOR FOR SELECT id FROM accounts ORDER BY id; DELETE FROM accounts");

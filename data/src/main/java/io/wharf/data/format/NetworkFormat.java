@@ -27,24 +27,38 @@ public final class NetworkFormat {
 
     private NetworkFormat() {}
 
-    /** An IPv4 address may omit the octets that its prefix length does not reach. */
+    /** An IPv4 cidr may omit trailing zero octets, and an inet those that its prefix length does not reach. */
     static NetworkAddress parseAddress(String text, TypeKind kind) {
         Matcher matcher = ADDRESS.matcher(text);
         try {
             Preconditions.checkArgument(matcher.matches());
             String host = matcher.group(1);
             int bitCount = host.contains(":") ? IPV6_BITS : IPV4_BITS;
-            int prefixLength = matcher.group(2) == null ? bitCount : Integer.parseInt(matcher.group(2));
+            int prefixLength = matcher.group(2) == null
+                    ? (kind == TypeKind.CIDR && bitCount == IPV4_BITS ? inferPrefixLength(host) : bitCount)
+                    : Integer.parseInt(matcher.group(2));
             Preconditions.checkArgument(prefixLength <= bitCount);
             return checkHostBits(
                     new NetworkAddress(
-                            bitCount == IPV4_BITS ? parseIpv4(host, prefixLength) : parseIpv6(host),
+                            bitCount == IPV4_BITS
+                                    ? parseIpv4(host, kind == TypeKind.CIDR ? 0 : prefixLength)
+                                    : parseIpv6(host),
                             bitCount,
                             prefixLength),
                     kind);
         } catch (IllegalArgumentException _) {
             throw TextFormat.createSyntaxError(kind, text);
         }
+    }
+
+    /** Returns the length of the network's class, but at least that of the octets in {@code host}. Multicast 224 alone has 4 bits. */
+    private static int inferPrefixLength(String host) {
+        List<String> octets = Splitter.on('.').splitToList(host);
+        int firstOctet = Integer.parseInt(octets.getFirst());
+        int classLength =
+                firstOctet >= 240 ? 32 : firstOctet >= 224 ? 8 : firstOctet >= 192 ? 24 : firstOctet >= 128 ? 16 : 8;
+        int length = Math.max(classLength, octets.size() * Byte.SIZE);
+        return length == Byte.SIZE && firstOctet == 224 ? 4 : length;
     }
 
     private static BigInteger parseIpv4(String host, int prefixLength) {

@@ -32,6 +32,11 @@ final class CurrentValues {
         }
     }
 
+    synchronized void discardValues() {
+        valuesByCounterId.clear();
+        hasLastValue = false;
+    }
+
     /** See {@link io.wharf.data.SessionContext#getCurrentValue}. */
     synchronized long getValue(@Nullable Generator generator) {
         if (hasLastValue && (generator == null || generator.counterId() == lastCounterId)) {

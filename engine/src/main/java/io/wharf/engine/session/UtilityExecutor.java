@@ -162,6 +162,7 @@ final class UtilityExecutor {
                 session.settings.resetAllValues();
                 session.cursors.closeAllCursors();
                 session.namedStatements.deallocateStatement(null);
+                session.currentValues.discardValues();
                 session.dropTemporarySchema();
                 yield "DISCARD ALL";
             }

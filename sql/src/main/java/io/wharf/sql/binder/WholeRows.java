@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -87,11 +88,18 @@ final class WholeRows {
         if (!testsEquality && !symbol.equals("<>") && !symbol.equals(ExpressionSyntax.IS_DISTINCT_FROM)) {
             throw WharfException.createUnsupported("ordering whole-row references");
         }
+        if (!symbol.startsWith("IS") && (isNullLiteral(left) || isNullLiteral(right))) {
+            return Coercions.createNull(SqlType.BOOLEAN);
+        }
         List<Expression> absences = List.of(testAbsence(left), testAbsence(right));
-        Expression areEqual = Expressions.combineConjuncts(List.of(
-                new Expression.Comparison(ComparisonOperator.EQUAL, absences.getFirst(), absences.getLast()),
-                new Comparisons(binder.getContext())
-                        .compareRows(ExpressionSyntax.IS_NOT_DISTINCT_FROM, bindFields(left), bindFields(right))));
+        Expression areEqual =
+                new Expression.Comparison(ComparisonOperator.EQUAL, absences.getFirst(), absences.getLast());
+        if (!isNullLiteral(left) && !isNullLiteral(right)) {
+            areEqual = Expressions.combineConjuncts(List.of(
+                    areEqual,
+                    new Comparisons(binder.getContext())
+                            .compareRows(ExpressionSyntax.IS_NOT_DISTINCT_FROM, bindRecord(left), bindRecord(right))));
+        }
         Expression result = testsEquality ? areEqual : new Expression.Not(areEqual);
         return symbol.startsWith("IS")
                 ? result
@@ -102,11 +110,28 @@ final class WholeRows {
                         result);
     }
 
+    private List<Expression> bindRecord(ExpressionSyntax syntax) {
+        List<Expression> fields = bindFields(syntax);
+        if (syntax instanceof ExpressionSyntax.Row || isWholeRow(syntax)) {
+            return fields;
+        } else if (Coercions.isUnknown(fields.getFirst()) || syntax instanceof ExpressionSyntax.Subquery) {
+            throw WharfException.createUnsupported("comparing a whole-row reference with a literal or a subquery");
+        }
+        throw new WharfException(
+                SqlState.UNDEFINED_FUNCTION,
+                "operator does not exist between a record and "
+                        + fields.getFirst().type());
+    }
+
+    private static boolean isNullLiteral(ExpressionSyntax syntax) {
+        return syntax instanceof ExpressionSyntax.UntypedLiteral literal && literal.value() == null;
+    }
+
     /** Without a primary key, a row of only NULLs is error 0A000 if it may be an absent one. */
     private Expression testAbsence(ExpressionSyntax syntax) {
         Namespace.Relation relation = findRelation(syntax);
         if (relation == null || !binder.getContext().mayLackRows()) {
-            return Expressions.FALSE;
+            return isNullLiteral(syntax) ? Expressions.TRUE : Expressions.FALSE;
         } else if (!relation.primaryKey().isEmpty()) {
             return new Expression.IsNull(relation.primaryKey().getFirst());
         }

@@ -26,13 +26,53 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a {@link JsonPath} with the items that {@code $}, {@code @} and {@code last} stand for. */
-record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, JsonNode currentItem, int lastIndex) {
+/**
+ * Evaluates a {@link JsonPath} with the items that {@code $}, {@code @} and {@code last} stand for.
+ *
+ * @param descentDepth the number of {@code .**} accessors whose items are being processed, also by the evaluators of filters and subscripts
+ */
+record JsonPathEvaluator(
+        boolean strict,
+        JsonNode variables,
+        JsonNode document,
+        JsonNode currentItem,
+        int lastIndex,
+        AtomicInteger descentDepth) {
+    /** Ends an evaluation at its first item. */
+    private static final class ItemFoundException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ItemFoundException() {
+            super(null, null, false, false);
+        }
+    }
+
+    JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document) {
+        this(strict, variables, document, document, 0, new AtomicInteger());
+    }
+
+    /** Only in strict mode does an error after the first item count. */
+    boolean hasItem(Node node) {
+        AtomicBoolean found = new AtomicBoolean();
+        try {
+            evaluateNode(node, _ -> {
+                if (!strict) {
+                    throw new ItemFoundException();
+                }
+                found.set(true);
+            });
+        } catch (ItemFoundException _) {
+            return true;
+        }
+        return found.get();
+    }
+
     void evaluateNode(Node node, Consumer<JsonNode> output) {
         CancellationPoints.reportStep();
         switch (node) {
@@ -50,13 +90,21 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
                                 SqlState.UNDEFINED_OBJECT, "could not find jsonpath variable \"" + name + "\"")));
             case JsonPath.Member member ->
                 evaluateUnwrapped(member.input(), item -> selectMembers(member, item, output));
-            case JsonPath.Descendants(Node input) -> evaluateNode(input, item -> visitDescendants(item, output));
+            case JsonPath.Descendants(Node input) ->
+                evaluateNode(input, item -> {
+                    descentDepth.incrementAndGet();
+                    try {
+                        visitDescendants(item, output);
+                    } finally {
+                        descentDepth.decrementAndGet();
+                    }
+                });
             case JsonPath.Elements elements ->
                 evaluateNode(elements.input(), item -> selectElements(elements, item, output));
             case JsonPath.Filter filter ->
                 evaluateUnwrapped(filter.input(), item -> {
                     if (Objects.equals(
-                            new JsonPathEvaluator(strict, variables, document, item, lastIndex)
+                            new JsonPathEvaluator(strict, variables, document, item, lastIndex, descentDepth)
                                     .testCondition(filter.condition()),
                             true)) {
                         output.accept(item);
@@ -64,7 +112,7 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
                 });
             case JsonPath.ItemMethod method -> applyMethod(method, output);
             case JsonPath.Sign sign ->
-                evaluateUnwrapped(sign.operand(), item -> {
+                listOperands(sign.operand()).forEach(item -> {
                     BigDecimal value = getNumber(List.of(item), SqlState.SQL_JSON_NUMBER_NOT_FOUND);
                     output.accept(new DecimalNode(sign.negative() ? value.negate() : value));
                 });
@@ -82,8 +130,17 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
     }
 
     private List<JsonNode> listOperands(Node node) {
+        return collectItems(output -> evaluateUnwrapped(node, output));
+    }
+
+    /** Unlike {@link #listOperands}, it unwraps no array. */
+    private List<JsonNode> listItems(Node node) {
+        return collectItems(output -> evaluateNode(node, output));
+    }
+
+    private static List<JsonNode> collectItems(Consumer<Consumer<JsonNode>> evaluation) {
         List<JsonNode> items = new ArrayList<>();
-        evaluateUnwrapped(node, item -> {
+        evaluation.accept(item -> {
             AllocationBudget.checkValueSize((long) Long.BYTES * items.size());
             items.add(item);
         });
@@ -97,40 +154,28 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
     }
 
     /** A mismatch is an error only in strict mode, and not after {@code .**}. */
-    private void reportMismatch(Node input, SqlState sqlState, String message) {
-        if (strict && !followsDescendants(input)) {
+    private void reportMismatch(SqlState sqlState, String message) {
+        if (strict && descentDepth.get() == 0) {
             throw new WharfException(sqlState, message);
         }
-    }
-
-    private static boolean followsDescendants(Node node) {
-        return switch (node) {
-            case JsonPath.Member member -> followsDescendants(member.input());
-            case JsonPath.Elements elements -> followsDescendants(elements.input());
-            case JsonPath.Filter filter -> followsDescendants(filter.input());
-            default -> node instanceof JsonPath.Descendants;
-        };
     }
 
     private void selectMembers(JsonPath.Member member, JsonNode item, Consumer<JsonNode> output) {
         if (member.key() == null && item.isObject()) {
             item.forEach(output);
         } else if (member.key() == null) {
-            reportMismatch(
-                    member, SqlState.SQL_JSON_OBJECT_NOT_FOUND, "jsonpath wildcard member accessor needs an object");
+            reportMismatch(SqlState.SQL_JSON_OBJECT_NOT_FOUND, "jsonpath wildcard member accessor needs an object");
         } else if (item.has(member.key())) {
             output.accept(item.get(member.key()));
         } else {
             reportMismatch(
-                    member,
-                    SqlState.SQL_JSON_MEMBER_NOT_FOUND,
-                    "JSON item does not contain key \"" + member.key() + "\"");
+                    SqlState.SQL_JSON_MEMBER_NOT_FOUND, "JSON item does not contain key \"" + member.key() + "\"");
         }
     }
 
     private void selectElements(JsonPath.Elements elements, JsonNode item, Consumer<JsonNode> output) {
         if (strict && !item.isArray()) {
-            reportMismatch(elements, SqlState.SQL_JSON_ARRAY_NOT_FOUND, "jsonpath array accessor needs an array");
+            reportMismatch(SqlState.SQL_JSON_ARRAY_NOT_FOUND, "jsonpath array accessor needs an array");
             return;
         }
         List<JsonNode> values = item.isArray() ? Lists.newArrayList(item) : List.of(item);
@@ -138,13 +183,12 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
             values.forEach(output);
         }
         JsonPathEvaluator subscripts =
-                new JsonPathEvaluator(strict, variables, document, currentItem, values.size() - 1);
+                new JsonPathEvaluator(strict, variables, document, currentItem, values.size() - 1, descentDepth);
         for (JsonPath.IndexRange range : elements.ranges()) {
             int first = subscripts.computeIndex(range.first());
             int last = subscripts.computeIndex(range.last());
             if (first < 0 || first > last || last >= values.size()) {
-                reportMismatch(
-                        elements, SqlState.INVALID_SQL_JSON_SUBSCRIPT, "jsonpath array subscript is out of bounds");
+                reportMismatch(SqlState.INVALID_SQL_JSON_SUBSCRIPT, "jsonpath array subscript is out of bounds");
             }
             IntStream.rangeClosed(Math.max(first, 0), Math.min(last, values.size() - 1))
                     .mapToObj(values::get)
@@ -153,7 +197,7 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
     }
 
     private int computeIndex(Node subscript) {
-        BigDecimal index = getNumber(listOperands(subscript), SqlState.INVALID_SQL_JSON_SUBSCRIPT);
+        BigDecimal index = getNumber(listItems(subscript), SqlState.INVALID_SQL_JSON_SUBSCRIPT);
         if (index.toBigInteger().bitLength() >= Integer.SIZE) {
             throw new WharfException(
                     SqlState.INVALID_SQL_JSON_SUBSCRIPT, "jsonpath array subscript is out of integer range");
@@ -179,10 +223,7 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
             case "size" ->
                 evaluateNode(method.input(), item -> {
                     if (strict && !item.isArray()) {
-                        reportMismatch(
-                                method.input(),
-                                SqlState.SQL_JSON_ARRAY_NOT_FOUND,
-                                "jsonpath method size needs an array");
+                        reportMismatch(SqlState.SQL_JSON_ARRAY_NOT_FOUND, "jsonpath method size needs an array");
                     } else {
                         output.accept(IntNode.valueOf(item.isArray() ? item.size() : 1));
                     }
@@ -195,6 +236,10 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
     }
 
     private static BigDecimal applyNumericMethod(String name, JsonNode item) {
+        if (name.equals("double") && item.isNumber() && Double.isInfinite(item.doubleValue())) {
+            throw new WharfException(
+                    SqlState.NON_NUMERIC_SQL_JSON_ITEM, "the argument of jsonpath method double is out of range");
+        }
         if (item.isTextual() && (name.equals("double") || name.equals("number"))) {
             try {
                 Object value = TextFormat.parseValue(
@@ -247,11 +292,7 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
                             .map(value -> !value)
                             .orElse(null);
                 case JsonPath.IsUnknown(var operand) -> testCondition(operand) == null;
-                case JsonPath.Exists(Node operand) -> {
-                    AtomicBoolean found = new AtomicBoolean();
-                    evaluateNode(operand, _ -> found.set(true));
-                    yield found.get();
-                }
+                case JsonPath.Exists(Node operand) -> hasItem(operand);
                 case JsonPath.Match match ->
                     testAnyItem(
                             listOperands(match.operand()),
@@ -259,7 +300,9 @@ record JsonPathEvaluator(boolean strict, JsonNode variables, JsonNode document, 
                                     ? new RegexMatcher(match.pattern(), item.textValue()).hasMatch()
                                     : null);
                 case JsonPath.Comparison comparison -> {
-                    List<JsonNode> rightItems = listOperands(comparison.right());
+                    List<JsonNode> rightItems = comparison.operator().equals("starts with")
+                            ? listItems(comparison.right())
+                            : listOperands(comparison.right());
                     yield testAnyItem(
                             listOperands(comparison.left()),
                             left -> testAnyItem(rightItems, right -> compareItems(comparison.operator(), left, right)));

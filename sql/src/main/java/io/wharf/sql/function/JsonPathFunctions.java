@@ -2,7 +2,6 @@ package io.wharf.sql.function;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -11,6 +10,7 @@ import io.wharf.data.format.JsonText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The functions and operators that take a SQL/JSON path, which has the type text. */
@@ -42,8 +42,7 @@ final class JsonPathFunctions {
     }
 
     private static @Nullable Boolean hasItem(Arguments call, boolean silent) {
-        List<String> items = new ArrayList<>();
-        return collectItems(call, silent, items) ? !items.isEmpty() : null;
+        return evaluatePath(call, silent, JsonPathEvaluator::hasItem);
     }
 
     private static @Nullable Boolean testPath(Arguments call, boolean silent) {
@@ -58,27 +57,34 @@ final class JsonPathFunctions {
         return null;
     }
 
-    /** Returns false if {@code silent} has suppressed an error, in which case {@code items} has those before it. */
-    @CanIgnoreReturnValue
-    private static boolean collectItems(Arguments call, boolean silent, List<String> items) {
+    /** If {@code silent} suppresses an error, {@code items} has those before it. */
+    private static void collectItems(Arguments call, boolean silent, List<String> items) {
+        AtomicLong sizeBytes = new AtomicLong();
+        var _ = evaluatePath(call, silent, (evaluator, root) -> {
+            evaluator.evaluateNode(root, item -> {
+                items.add(JsonText.formatJsonb(item));
+                AllocationBudget.checkValueSize(sizeBytes.addAndGet(ValueSizes.estimateSizeBytes(items.getLast())));
+            });
+            return true;
+        });
+    }
+
+    /** Returns null if {@code silent} has suppressed an error. */
+    private static @Nullable Boolean evaluatePath(
+            Arguments call, boolean silent, BiPredicate<JsonPathEvaluator, JsonPath.Node> evaluation) {
         JsonPath path = JsonPathParser.parsePath(call.getText(1));
         JsonNode variables = JsonText.parseJson(call.getText(2, "{}"));
         if (!variables.isObject()) {
             throw Results.createInvalidParameter("\"vars\" argument is not an object");
         }
         JsonNode document = JsonText.parseJson(call.getText(0));
-        AtomicLong sizeBytes = new AtomicLong();
         try {
-            new JsonPathEvaluator(path.strict(), variables, document, document, 0).evaluateNode(path.root(), item -> {
-                items.add(JsonText.formatJsonb(item));
-                AllocationBudget.checkValueSize(sizeBytes.addAndGet(ValueSizes.estimateSizeBytes(items.getLast())));
-            });
-            return true;
+            return evaluation.test(new JsonPathEvaluator(path.strict(), variables, document), path.root());
         } catch (WharfException error) {
             if (!silent || !error.getSqlState().isDataException()) {
                 throw error;
             }
-            return false;
+            return null;
         }
     }
 }

@@ -1,24 +1,21 @@
 package io.wharf.sql.function;
 
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
 import io.wharf.sql.function.JsonPath.Node;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 
 /** Parses the text of a {@link JsonPath}. */
 final class JsonPathParser {
     /** It bounds the recursion of parsing and evaluation. */
     private static final int MAX_TOKEN_COUNT = 500;
 
-    private static final Pattern TOKEN = Pattern.compile(
-            "\"(?:[^\"\\\\]++|\\\\.)*+\"|\\d+(?:\\.\\d+)?(?:[eE][+-]?\\d{1,4})?|\\$?[\\p{L}_][\\p{L}\\d_]*|[=!<>]=|<>|&&|\\|\\||\\*\\*|\\S");
     private static final Set<String> COMPARISON_OPERATORS = Set.of("==", "!=", "<>", "<", "<=", ">", ">=");
     private static final Set<String> METHOD_NAMES =
             Set.of("type", "size", "double", "number", "abs", "floor", "ceiling");
@@ -29,11 +26,7 @@ final class JsonPathParser {
     private int subscriptDepth;
 
     private JsonPathParser(String text) {
-        tokens = TOKEN.matcher(text)
-                .results()
-                .limit(MAX_TOKEN_COUNT + 1)
-                .map(match -> match.group())
-                .toList();
+        tokens = JsonPathTokens.splitTokens(text, MAX_TOKEN_COUNT + 1);
         if (tokens.size() > MAX_TOKEN_COUNT) {
             throw new WharfException(
                     SqlState.STATEMENT_TOO_COMPLEX, "jsonpath has more than " + MAX_TOKEN_COUNT + " tokens");
@@ -122,9 +115,7 @@ final class JsonPathParser {
                 throw WharfException.createUnsupported("a level after .** in a jsonpath");
             }
             return new JsonPath.Descendants(input);
-        } else if (peekToken().isEmpty()
-                || !(Character.isLetter(peekToken().codePointAt(0))
-                        || peekToken().startsWith("_"))) {
+        } else if (!JsonPathTokens.isName(peekToken())) {
             return new JsonPath.Member(input, parseString());
         }
         String name = takeToken();
@@ -159,11 +150,14 @@ final class JsonPathParser {
         } else if (acceptToken("exists")) {
             return new JsonPath.Exists(parseParenthesized());
         } else if (token.startsWith("$")) {
-            return new JsonPath.Variable(takeToken().substring(1));
-        } else if (token.startsWith("\"") || token.equals("true") || token.equals("false") || token.equals("null")) {
+            String name = takeToken().substring(1);
+            return new JsonPath.Variable(JsonPathTokens.isString(name) ? JsonPathTokens.parseString(name) : name);
+        } else if (JsonPathTokens.isString(token)) {
+            return new JsonPath.Literal(TextNode.valueOf(parseString()));
+        } else if (token.equals("true") || token.equals("false") || token.equals("null")) {
             return new JsonPath.Literal(JsonText.parseJson(takeToken()));
-        } else if (!token.isEmpty() && Character.isDigit(token.charAt(0))) {
-            return new JsonPath.Literal(new DecimalNode(new BigDecimal(takeToken())));
+        } else if (JsonPathTokens.isNumber(token)) {
+            return new JsonPath.Literal(new DecimalNode(JsonPathTokens.parseNumber(takeToken())));
         }
         return parseParenthesized();
     }
@@ -176,10 +170,10 @@ final class JsonPathParser {
     }
 
     private String parseString() {
-        if (!peekToken().startsWith("\"")) {
+        if (!JsonPathTokens.isString(peekToken())) {
             throw createSyntaxError();
         }
-        return JsonText.parseJson(takeToken()).textValue();
+        return JsonPathTokens.parseString(takeToken());
     }
 
     private JsonPath.Condition requireCondition(Node node) {

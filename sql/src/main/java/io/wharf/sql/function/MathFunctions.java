@@ -38,6 +38,18 @@ final class MathFunctions {
                         ? 0L
                         : Math.absExact(Math.multiplyExact(
                                 call.getLong(0) / computeGcd(call.getLong(0), call.getLong(1)), call.getLong(1))));
+        registry.define("gcd(numeric, numeric) -> numeric")
+                .withJava(call -> computeGcd(call.getDecimal(0), call.getDecimal(1)));
+        registry.define("lcm(numeric, numeric) -> numeric").withJava(call -> {
+            BigDecimal gcd = computeGcd(call.getDecimal(0), call.getDecimal(1));
+            return gcd.signum() == 0
+                    ? gcd
+                    : call.getDecimal(0)
+                            .divide(gcd, 0, RoundingMode.UNNECESSARY)
+                            .multiply(call.getDecimal(1))
+                            .abs()
+                            .setScale(gcd.scale(), RoundingMode.UNNECESSARY);
+        });
         registry.define("div(numeric, numeric) -> numeric")
                 .withFailureRule(FailureRule.DIVISION)
                 .withJava(call -> call.getDecimal(0)
@@ -204,6 +216,15 @@ final class MathFunctions {
 
     private static long computeGcd(long first, long second) {
         return BigInteger.valueOf(first).gcd(BigInteger.valueOf(second)).longValueExact();
+    }
+
+    private static BigDecimal computeGcd(BigDecimal first, BigDecimal second) {
+        int scale = Math.max(0, Math.max(first.scale(), second.scale()));
+        return new BigDecimal(
+                first.movePointRight(scale)
+                        .toBigIntegerExact()
+                        .gcd(second.movePointRight(scale).toBigIntegerExact()),
+                scale);
     }
 
     private static BigDecimal computeFactorial(long value) {

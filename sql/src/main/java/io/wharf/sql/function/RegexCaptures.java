@@ -19,19 +19,17 @@ final class RegexCaptures {
     private static final long MAX_STEP_COUNT = 1L << 30;
 
     private final Function<RegexNode.Atom, RegexAtom> compileAtom;
-    private final String text;
     private final String searchedText;
-    /** The offset in {@code text} of each position. */
+    /** The offset in the text of each position. */
     private final int[] offsets;
 
-    private final @Nullable String[] groups;
+    private final RegexMatcher.@Nullable Match[] groups;
     private long stepCount;
 
     private RegexCaptures(RegularExpressions.Compiled pattern, String text, String searchedText, int start, int end) {
         this.compileAtom = pattern.compileAtom();
-        this.text = text;
         this.searchedText = searchedText;
-        this.groups = new String[pattern.whole().groupCount() + 1];
+        this.groups = new RegexMatcher.Match[pattern.whole().groupCount() + 1];
         this.offsets = new int[text.codePointCount(start, end) + 1];
         offsets[0] = start;
         for (int position = 1; position < offsets.length; position++) {
@@ -40,7 +38,7 @@ final class RegexCaptures {
     }
 
     /** Returns the captures, by number, of the match from {@code start} to {@code end} in {@code searchedText}. */
-    static @Nullable String[] findCaptures(
+    static RegexMatcher.@Nullable Match[] findCaptures(
             RegularExpressions.Compiled pattern, String text, String searchedText, int start, int end) {
         RegexCaptures captures = new RegexCaptures(pattern, text, searchedText, start, end);
         captures.assignCaptures(pattern.root(), 0, captures.offsets.length - 1);
@@ -55,7 +53,7 @@ final class RegexCaptures {
         switch (node) {
             case RegexNode.Atom _ -> {}
             case RegexNode.Capture capture -> {
-                groups[capture.number()] = text.substring(offsets[start], offsets[end]);
+                groups[capture.number()] = new RegexMatcher.Match(offsets[start], offsets[end]);
                 assignCaptures(capture.body(), start, end);
             }
             case RegexNode.Alternation alternation ->

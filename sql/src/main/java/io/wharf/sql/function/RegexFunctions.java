@@ -1,6 +1,7 @@
 package io.wharf.sql.function;
 
 import io.wharf.common.AllocationBudget;
+import io.wharf.common.WharfException;
 import io.wharf.data.ValueSizes;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,18 +34,30 @@ final class RegexFunctions {
             RegexMatcher matcher = createMatcher(call, rejectGlobalFlag(call, 2));
             return matcher.findNext() ? listGroups(matcher) : null;
         });
-        registry.define("regexp_count(text, text, int4?, text?) -> int4")
-                .withJava(call -> findMatches(call, 3).size());
-        registry.define("regexp_substr(text, text, int4?, int4?, text?) -> text")
-                .withJava(call -> {
-                    List<String> matches = findMatches(call, 4);
-                    int occurrence = checkPositive(call.getInt(3, 1), "n");
-                    return occurrence > matches.size() ? null : matches.get(occurrence - 1);
-                });
-        registry.define("regexp_instr(text, text) -> int4").withJava(call -> {
-            RegexMatcher matcher = createMatcher(call, "");
-            return matcher.findNext() ? call.getText(0).codePointCount(0, matcher.getStart()) + 1 : 0;
+        registry.define("regexp_count(text, text, int4?, text?) -> int4").withJava(call -> {
+            RegexMatcher matcher = startSearch(call, 3);
+            int matchCount = 0;
+            while (matcher.findNext()) {
+                matchCount++;
+            }
+            return matchCount;
         });
+        registry.define("regexp_substr(text, text, int4?, int4?, text?, int4?) -> text")
+                .withJava(call -> {
+                    RegexMatcher.Match match = findOccurrence(call, 4);
+                    return match == null ? null : call.getText(0).substring(match.start(), match.end());
+                });
+        registry.define("regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) -> int4")
+                .withJava(call -> {
+                    int endOption = call.getInt(4, 0);
+                    if (endOption != 0 && endOption != 1) {
+                        throw createParameterError(endOption, "endoption");
+                    }
+                    RegexMatcher.Match match = findOccurrence(call, 5);
+                    return match == null
+                            ? 0
+                            : call.getText(0).codePointCount(0, endOption == 0 ? match.start() : match.end()) + 1;
+                });
         registry.define("regexp_replace(text, text, text, text?) -> text")
                 .withSqlRule(RegexTemplates::findReplaceTemplate)
                 .withJava(RegexFunctions::replaceMatches);
@@ -88,9 +101,13 @@ final class RegexFunctions {
 
     private static int checkPositive(int value, String parameterName) {
         if (value < 1) {
-            throw Results.createInvalidParameter("invalid value for parameter \"" + parameterName + "\": " + value);
+            throw createParameterError(value, parameterName);
         }
         return value;
+    }
+
+    private static WharfException createParameterError(int value, String parameterName) {
+        return Results.createInvalidParameter("invalid value for parameter \"" + parameterName + "\": " + value);
     }
 
     /** Returns the captured groups, or the whole match if the pattern has none. */
@@ -100,18 +117,33 @@ final class RegexFunctions {
                 .toList();
     }
 
-    /** Returns the matches from the 1-based position in argument 2. */
-    private static List<String> findMatches(Arguments call, int flagsIndex) {
+    /** Returns a matcher at the 1-based position in argument 2. */
+    private static RegexMatcher startSearch(Arguments call, int flagsIndex) {
         RegexMatcher matcher = createMatcher(call, rejectGlobalFlag(call, flagsIndex));
         int start = checkPositive(call.getInt(2, 1), "start") - 1;
         String text = call.getText(0);
-        List<String> matches = new ArrayList<>();
         matcher.setSearchOffset(
                 start <= StringFunctions.countCodePoints(text) ? text.offsetByCodePoints(0, start) : Integer.MAX_VALUE);
-        while (matcher.findNext()) {
-            Results.addElement(matches, text.substring(matcher.getStart(), matcher.getEnd()));
+        return matcher;
+    }
+
+    /** Returns the match that argument 3 counts, or its capture that the argument after the flags names. */
+    private static RegexMatcher.@Nullable Match findOccurrence(Arguments call, int flagsIndex) {
+        int occurrence = checkPositive(call.getInt(3, 1), "n");
+        int groupNumber = call.getInt(flagsIndex + 1, 0);
+        if (groupNumber < 0) {
+            throw createParameterError(groupNumber, "subexpr");
         }
-        return matches;
+        RegexMatcher matcher = startSearch(call, flagsIndex);
+        for (int matchCount = 0; matchCount < occurrence; matchCount++) {
+            if (!matcher.findNext()) {
+                return null;
+            }
+        }
+        // In a pattern without captures, number 1 is the whole match.
+        return groupNumber > Math.max(1, matcher.getGroupCount())
+                ? null
+                : matcher.findGroup(Math.min(groupNumber, matcher.getGroupCount()));
     }
 
     private static String replaceMatches(Arguments call) {

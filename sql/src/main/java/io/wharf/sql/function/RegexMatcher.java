@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the successive matches in one text: the longest, or the shortest if the first quantifier is lazy. */
 final class RegexMatcher {
-    private record Match(int start, int end) {}
+    record Match(int start, int end) {}
 
     private static final int INSTRUCTIONS_PER_STEP = 64;
     private static final int MAX_UNINTERRUPTED_STEP_COUNT = 1024;
@@ -20,7 +20,7 @@ final class RegexMatcher {
     private final String searchedText;
     private int searchOffset;
     private @Nullable Match match;
-    private @Nullable String @Nullable [] captures;
+    private @Nullable Match @Nullable [] captures;
 
     RegexMatcher(RegularExpressions.Compiled pattern, String text) {
         this.pattern = pattern;
@@ -85,8 +85,15 @@ final class RegexMatcher {
     /** Returns the text of capture {@code number}, or of the whole match for 0. */
     @Nullable
     String getGroup(int number) {
+        Match group = findGroup(number);
+        return group == null ? null : text.substring(group.start, group.end);
+    }
+
+    /** Returns the offsets of {@link #getGroup}. */
+    @Nullable
+    Match findGroup(int number) {
         if (number == 0) {
-            return text.substring(getStart(), getEnd());
+            return match;
         }
         if (captures == null) {
             captures = RegexCaptures.findCaptures(pattern, text, searchedText, getStart(), getEnd());
