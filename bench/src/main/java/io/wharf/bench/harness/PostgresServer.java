@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,13 @@ public final class PostgresServer implements AutoCloseable {
 
     public Connection connect(String database) throws SQLException {
         return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/" + database, USER, password);
+    }
+
+    /** Stops the server as a crash would, runs {@code command} in the parent of its data directory {@code data}, and starts it again. */
+    public void restartAfterCommand(String... command) throws IOException {
+        runProgram(List.of(), "pg_ctl", "-D", "data", "--mode=immediate", "--wait", "stop");
+        runProgram(List.of(), command[0], Arrays.copyOfRange(command, 1, command.length));
+        runProgram(List.of(), "pg_ctl", "-D", "data", "-l", "server.log", "--wait", "start");
     }
 
     @Override

@@ -4,78 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.wharf.bench.harness.PostgresServer;
-import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.StringJoiner;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Subscriptions to a real PostgreSQL server. Each test has a database of its own on both sides. */
-class SubscriptionTest {
-    private static final String NODE_ID = "etl-0";
-    private static final Duration TIMEOUT = Duration.ofMinutes(1);
-    private static final AtomicInteger DATABASE_COUNT = new AtomicInteger();
+class SubscriptionTest extends SubscriptionTestBase {
     private static final String COLUMNS =
             "id int NOT NULL, amount numeric, large text, tags text[], document json, created timestamptz";
-
-    private static TestCluster cluster;
-    private static PostgresServer postgres;
-
-    private final String databaseName = "subscribed_" + DATABASE_COUNT.incrementAndGet();
-    private Connection source;
-    private Connection target;
-
-    @BeforeAll
-    static void startServers(@TempDir Path directory) throws IOException {
-        postgres = PostgresServer.start(
-                Path.of(Programs.getPostgresProgram("")), Map.of("wal_level", "logical", "fsync", "off"));
-        cluster = TestCluster.start(directory, "ingest", "etl");
-    }
-
-    @AfterAll
-    static void stopServers() throws IOException {
-        cluster.close();
-        postgres.close();
-    }
-
-    @BeforeEach
-    void createDatabases() throws SQLException {
-        try (Connection connection = postgres.connect("postgres")) {
-            TestCluster.executeSql(connection, "CREATE DATABASE " + databaseName);
-        }
-        cluster.executeSql("ingest-0", "CREATE DATABASE " + databaseName);
-        source = postgres.connect(databaseName);
-        target = cluster.openConnection(NODE_ID, databaseName);
-    }
-
-    @AfterEach
-    void closeConnections() throws SQLException {
-        source.close();
-        target.close();
-    }
 
     @Test
     void createsTheFirstSubscriptionsConcurrently() throws Exception {
@@ -319,52 +263,5 @@ class SubscriptionTest {
         assertThatThrownBy(() -> alterSubscription("DISABLE")).hasMessageContaining("permission denied");
         assertThatThrownBy(() -> readRows(target, "TABLE pg_wharf.subscriptions"))
                 .hasMessageContaining("permission denied");
-    }
-
-    private void createSubscription(String tables) throws SQLException {
-        TestCluster.executeSql(source, "DROP PUBLICATION IF EXISTS changes; CREATE PUBLICATION changes FOR " + tables);
-        TestCluster.executeSql(
-                target,
-                "CREATE SUBSCRIPTION %1$s CONNECTION 'host=127.0.0.1 port=%2$d dbname=%1$s user=%3$s password=''%4$s'' ' PUBLICATION changes"
-                        .formatted(databaseName, postgres.getPort(), PostgresServer.USER, postgres.getPassword()));
-    }
-
-    private void alterSubscription(String action) throws SQLException {
-        TestCluster.executeSql(target, "ALTER SUBSCRIPTION " + databaseName + " " + action);
-    }
-
-    private void executeOnBoth(String sql) throws SQLException {
-        TestCluster.executeSql(source, sql);
-        TestCluster.executeSql(target, sql);
-    }
-
-    private void awaitError(String text) {
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(readRows(target, "SELECT last_error FROM pg_stat_subscription")
-                                .getFirst())
-                        .contains(text));
-    }
-
-    private void awaitSameRows(String query) throws SQLException {
-        List<String> expectedRows = readRows(source, query);
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(readRows(target, query))
-                        .as("%s", readRows(target, "SELECT last_error FROM pg_stat_subscription"))
-                        .isEqualTo(expectedRows));
-    }
-
-    private static List<String> readRows(Connection connection, String query) throws SQLException {
-        List<String> rows = new ArrayList<>();
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(query)) {
-            while (result.next()) {
-                StringJoiner row = new StringJoiner("|");
-                for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
-                    row.add(result.getString(number));
-                }
-                rows.add(row.toString());
-            }
-        }
-        return rows.stream().sorted().toList();
     }
 }

@@ -18,22 +18,33 @@ final class ChangeDecoder {
     /** Stands for a large value that an update did not change, and the publisher did not send. No text has a zero byte. */
     static final String UNCHANGED = "\0";
 
-    private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
+    static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
 
     /** {@code keyIndexes} is empty unless a unique key identifies the rows, as opposed to all columns or none. */
     record Relation(int oid, TableName name, List<String> columnNames, List<Integer> keyIndexes) {}
 
     sealed interface Message {}
 
-    record Begin(long commitPosition) implements Message {}
+    record Begin(long commitPosition, long commitMicros) implements Message {}
 
     record Commit(long endPosition, long timeMicros) implements Message {}
 
-    /** An insert has no {@code oldRow}, and a delete no {@code newRow}. In {@code oldRow}, only the identifying columns have their values. */
+    /**
+     * An insert has no {@code oldRow}, and a delete no {@code newRow}. In {@code oldRow}, only the identifying columns have their values.
+     * If {@code omitsOldRow}, an update has not changed those, and {@code oldRow} is {@code newRow}.
+     */
     record RowChange(
             Relation relation,
             @Nullable List<@Nullable String> oldRow,
-            @Nullable List<@Nullable String> newRow) implements Message {}
+            @Nullable List<@Nullable String> newRow,
+            boolean omitsOldRow)
+            implements Message {}
+
+    /** A change of a row whose message was too large to read. */
+    record OversizedChange(Relation relation, int sizeBytes) implements Message {}
+
+    /** Stands for the changes of a table that is not subscribed. */
+    record UnsubscribedChange(Relation relation) implements Message {}
 
     record Truncation(List<Relation> relations) implements Message {}
 
@@ -45,7 +56,7 @@ final class ChangeDecoder {
         char type = (char) input.get();
         switch (type) {
             case 'B' -> {
-                return new Begin(input.getLong());
+                return new Begin(input.getLong(), input.getLong() + POSTGRES_EPOCH_MICROS);
             }
             case 'C' -> {
                 input.position(input.position() + 1 + Long.BYTES);
@@ -54,10 +65,12 @@ final class ChangeDecoder {
             case 'I', 'U', 'D' -> {
                 Relation relation = readRelation(input);
                 List<@Nullable String> firstRow = readRow(input);
+                boolean omitsOldRow = type == 'U' && !input.hasRemaining();
                 return new RowChange(
                         relation,
                         type == 'I' ? null : firstRow,
-                        type == 'D' ? null : input.hasRemaining() ? readRow(input) : firstRow);
+                        type == 'D' ? null : input.hasRemaining() ? readRow(input) : firstRow,
+                        omitsOldRow);
             }
             case 'T' -> {
                 int tableCount = input.getInt();
@@ -75,6 +88,17 @@ final class ChangeDecoder {
                 throw new WharfException(SqlState.PROTOCOL_VIOLATION, "unexpected replication message type " + type);
         }
         return null;
+    }
+
+    /** Decodes the first bytes of a message of {@code sizeBytes}. */
+    Message decodePrefix(ByteBuffer input, int sizeBytes) {
+        char type = (char) input.get();
+        if (type != 'I' && type != 'U' && type != 'D') {
+            throw new WharfException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "a replication message of type %s has %d bytes".formatted(type, sizeBytes));
+        }
+        return new OversizedChange(readRelation(input), sizeBytes);
     }
 
     private Relation readRelation(ByteBuffer input) {

@@ -8,16 +8,15 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
-/** Cuts the stream of a publisher into batches. One thread uses it. */
+/** Verifies that the stream of a publisher continues what was applied, and cuts it into batches. One thread uses it. */
 final class ChangeReader {
     /** The estimated heap of one batch. One is read while another is applied. */
     private static final long MAX_BATCH_BYTES = Math.min(16 << 20, MemoryPool.HEAP.getHeapBytes() / 256);
@@ -27,73 +26,124 @@ final class ChangeReader {
     private static final long IDLE_BATCH_NANOS = Duration.ofSeconds(10).toNanos();
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-    /** {@code commit} is null if the batch ends inside a transaction. */
-    record Batch(List<ChangeDecoder.Message> changes, ChangeDecoder.@Nullable Commit commit) {}
+    /** {@code end} is null if the batch ends inside a transaction. */
+    record Batch(
+            List<ChangeDecoder.Message> changes, @Nullable BatchEnd end) {}
 
-    private final PGReplicationStream stream;
+    /** {@code sourceMicros} is the publisher's time of the last commit, or of the last keepalive message if the batch {@code isIdle}. */
+    record BatchEnd(StreamHistory history, long sourceMicros, boolean isIdle) {}
+
+    /**
+     * @param isolationPosition each transaction that commits before it is a batch of its own
+     * @param catchUpPosition an idle stream ends a batch as soon as it has reached this position
+     * @param endPosition no transaction that commits at or after it is read
+     */
+    record Bounds(long isolationPosition, long catchUpPosition, long endPosition) {}
+
+    private final ReplicationStream stream;
     private final ChangeDecoder decoder = new ChangeDecoder();
-    private final Map<TableName, Long> copyPositions = new HashMap<>();
-    private ChangeDecoder.@Nullable Begin transaction;
     private final Map<Integer, Subscription.Table> tablesByOid;
-    private final long lastCopyPosition;
-    private long position;
+    private final Set<Map.Entry<Integer, TableName>> reportedNames = new HashSet<>();
+    private final Bounds bounds;
+    private final StreamHistory appliedHistory;
+    private StreamHistory history;
+    private ChangeDecoder.@Nullable Begin transaction;
+    private long sentPosition;
+    private long batchPosition;
+    private long nextCommitPosition;
+    private boolean expectsRepetition;
+    private boolean isPublisherReverted;
 
-    ChangeReader(PGReplicationStream stream, Subscription subscription, long position) {
+    /** {@code stream} starts at the check position of {@code history}. */
+    ChangeReader(ReplicationStream stream, List<Subscription.Table> tables, StreamHistory history, Bounds bounds) {
         this.stream = stream;
-        this.position = position;
-        this.lastCopyPosition = subscription.tables().stream()
-                .mapToLong(Subscription.Table::copyPosition)
-                .max()
-                .orElse(0);
-        this.tablesByOid = Maps.uniqueIndex(subscription.tables(), Subscription.Table::publisherOid);
-        subscription.tables().forEach(table -> copyPositions.put(table.name(), table.copyPosition()));
+        this.tablesByOid = Maps.uniqueIndex(tables, Subscription.Table::publisherOid);
+        this.appliedHistory = history;
+        this.history = history;
+        this.bounds = bounds;
+        this.expectsRepetition = history.commitMicros() != 0;
+    }
+
+    static WharfException createReversionError() {
+        return new WharfException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the publisher has returned to a state before the applied position")
+                .withHint("Create the subscription again on empty tables.");
+    }
+
+    ReplicationStream getStream() {
+        return stream;
+    }
+
+    boolean isPublisherReverted() {
+        return isPublisherReverted;
+    }
+
+    /** Every transaction that has been read, also in part, commits before this position. */
+    long getReadPosition() {
+        return nextCommitPosition;
     }
 
     /** Without changes, it returns an empty batch from time to time, whose position lets the publisher discard its log. */
     Batch readBatch(BooleanSupplier isConsumerBusy) throws SQLException, InterruptedException {
         List<ChangeDecoder.Message> changes = new ArrayList<>();
-        ChangeDecoder.Commit commit = null;
+        BatchEnd end = null;
         long sizeBytes = 0;
         boolean continuesTransaction = transaction != null;
         for (long startNanos = System.nanoTime(); ; ) {
             ByteBuffer input = stream.readPending();
             sizeBytes += input == null ? 0 : input.remaining();
-            switch (input == null ? null : decoder.decodeMessage(input)) {
-                case ChangeDecoder.Begin begin -> transaction = begin;
-                case ChangeDecoder.Commit end -> {
+            switch (input == null ? null : decodeMessage(input)) {
+                case ChangeDecoder.Begin begin -> beginTransaction(begin);
+                case ChangeDecoder.Commit commit -> {
+                    if (isNewTransaction()) {
+                        history = history.addTransaction(Objects.requireNonNull(transaction), commit.endPosition());
+                        end = new BatchEnd(history, commit.timeMicros(), false);
+                    }
                     transaction = null;
-                    commit = end;
-                    position = end.endPosition();
                 }
                 case ChangeDecoder.RowChange change -> {
-                    if (isApplied(change.relation())) {
+                    if (isApplied(change.relation(), changes)) {
                         changes.add(change);
                         sizeBytes += (long) BYTES_PER_VALUE
                                 * change.relation().columnNames().size();
                     }
                 }
                 case ChangeDecoder.Truncation(List<ChangeDecoder.Relation> relations) ->
-                    changes.add(new ChangeDecoder.Truncation(
-                            relations.stream().filter(this::isApplied).toList()));
+                    changes.add(new ChangeDecoder.Truncation(relations.stream()
+                            .filter(relation -> isApplied(relation, changes))
+                            .toList()));
+                case ChangeDecoder.OversizedChange(ChangeDecoder.Relation relation, int messageBytes) -> {
+                    if (isApplied(relation, changes)) {
+                        throw MessageInput.createSizeError(relation.name(), messageBytes);
+                    }
+                }
+                case ChangeDecoder.UnsubscribedChange _ ->
+                    throw new IllegalStateException("the decoder knows no subscription");
                 case null -> {}
             }
-            if (transaction != null) {
-                if (sizeBytes >= MAX_BATCH_BYTES) {
+            if (transaction != null && sentPosition < bounds.endPosition()) {
+                if (!isNewTransaction()) {
+                    stream.getInput().releaseMemory();
+                } else if (sizeBytes >= MAX_BATCH_BYTES) {
                     return new Batch(changes, null);
                 }
             } else {
+                advanceSentPosition(stream.getSentPosition());
                 long elapsedNanos = System.nanoTime() - startNanos;
                 boolean isBusy = isConsumerBusy.getAsBoolean();
-                if (commit != null
-                        && (continuesTransaction
-                                || sizeBytes >= MAX_BATCH_BYTES / 2
-                                || (elapsedNanos >= BATCH_NANOS && !isBusy))) {
-                    return new Batch(changes, commit);
-                } else if (commit == null
-                        && input == null
-                        && elapsedNanos >= (position < lastCopyPosition ? BATCH_NANOS : IDLE_BATCH_NANOS)) {
-                    position = Math.max(position, stream.getLastReceiveLSN().asLong());
-                    return new Batch(changes, new ChangeDecoder.Commit(position, SubscriptionStore.readClockMicros()));
+                if (end != null) {
+                    if (continuesTransaction
+                            || history.checkPosition() < bounds.isolationPosition()
+                            || sentPosition >= bounds.endPosition()
+                            || sizeBytes >= MAX_BATCH_BYTES / 2
+                            || (elapsedNanos >= BATCH_NANOS && !isBusy)) {
+                        return endBatch(changes, end);
+                    }
+                } else if (sentPosition >= bounds.endPosition()
+                        || (input == null && stream.isResponsive() && isIdleBatchDue(elapsedNanos))) {
+                    history = history.advanceTo(Math.min(sentPosition, bounds.endPosition()));
+                    return endBatch(changes, new BatchEnd(history, stream.getSentMicros(), true));
                 }
             }
             if (input == null) {
@@ -102,23 +152,66 @@ final class ChangeReader {
         }
     }
 
-    /** Lets the publisher discard its log before {@code committedPosition}. */
+    /** Lets the publisher discard its log before {@code committedPosition}, once that log is no longer needed to verify the publisher. */
     void confirmPosition(long committedPosition) {
-        stream.setAppliedLSN(LogSequenceNumber.valueOf(committedPosition));
-        stream.setFlushedLSN(LogSequenceNumber.valueOf(committedPosition));
+        if (sentPosition >= appliedHistory.position()) {
+            stream.confirmPosition(committedPosition);
+        }
     }
 
-    private boolean isApplied(ChangeDecoder.Relation relation) {
-        long commitPosition = Objects.requireNonNull(transaction).commitPosition();
-        Subscription.Table table = tablesByOid.get(relation.oid());
-        if (table != null
-                && commitPosition >= table.copyPosition()
-                && !table.name().equals(relation.name())) {
-            throw new WharfException(
-                    SqlState.UNDEFINED_TABLE,
-                    "table %s is named %s on the publisher; run ALTER SUBSCRIPTION ... REFRESH PUBLICATION"
-                            .formatted(table.name().formatSql(), relation.name().formatSql()));
+    private boolean isIdleBatchDue(long elapsedNanos) {
+        boolean hasJustCaughtUp = sentPosition >= bounds.catchUpPosition() && batchPosition < bounds.catchUpPosition();
+        return elapsedNanos >= (hasJustCaughtUp ? BATCH_NANOS : IDLE_BATCH_NANOS);
+    }
+
+    private Batch endBatch(List<ChangeDecoder.Message> changes, BatchEnd end) {
+        batchPosition = end.history().position();
+        return new Batch(changes, end);
+    }
+
+    private ChangeDecoder.@Nullable Message decodeMessage(ByteBuffer input) {
+        int oversizedBytes = stream.getInput().getOversizedBytes();
+        return oversizedBytes == 0 ? decoder.decodeMessage(input) : decoder.decodePrefix(input, oversizedBytes);
+    }
+
+    private void beginTransaction(ChangeDecoder.Begin begin) {
+        transaction = begin;
+        if (begin.commitPosition() < appliedHistory.position()) {
+            requireSameHistory(expectsRepetition
+                    && begin.commitPosition() == appliedHistory.checkPosition()
+                    && begin.commitMicros() == appliedHistory.commitMicros());
+            expectsRepetition = false;
+        } else {
+            advanceSentPosition(begin.commitPosition());
+            nextCommitPosition = begin.commitPosition() + 1;
         }
-        return commitPosition >= copyPositions.getOrDefault(relation.name(), Long.MAX_VALUE);
+    }
+
+    private void advanceSentPosition(long position) {
+        requireSameHistory(!expectsRepetition || position < appliedHistory.position());
+        sentPosition = Math.max(sentPosition, position);
+    }
+
+    private void requireSameHistory(boolean isSame) {
+        if (!isSame) {
+            isPublisherReverted = true;
+            throw createReversionError();
+        }
+    }
+
+    private boolean isNewTransaction() {
+        return Objects.requireNonNull(transaction).commitPosition() >= appliedHistory.position();
+    }
+
+    /** Adds the first change of each table that is not subscribed to {@code changes}, because it may have replaced a subscribed one. */
+    private boolean isApplied(ChangeDecoder.Relation relation, List<ChangeDecoder.Message> changes) {
+        if (!isNewTransaction()) {
+            return false;
+        }
+        Subscription.Table table = tablesByOid.get(relation.oid());
+        if (table == null && reportedNames.add(Map.entry(relation.oid(), relation.name()))) {
+            changes.add(new ChangeDecoder.UnsubscribedChange(relation));
+        }
+        return table != null && Objects.requireNonNull(transaction).commitPosition() >= table.copyPosition();
     }
 }

@@ -1,7 +1,11 @@
 package io.wharf.server.subscription;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.api.SessionClient;
@@ -43,8 +47,8 @@ final class LocalSession implements SessionClient, AutoCloseable {
             "replica");
 
     private final SqlSession session;
-    private final Map<List<String>, List<String>> columnNamesByQuery = new HashMap<>();
-    private final Map<TableName, String> ownerNames = new HashMap<>();
+    private final Map<String, String> roleNamesById = new HashMap<>();
+    private @Nullable String assumedRoleName;
     private Function<List<ResultColumn>, RowStream> copyInput = _ -> RowStream.of(List.of());
 
     LocalSession(SqlService service, String userName, String databaseName) {
@@ -59,7 +63,7 @@ final class LocalSession implements SessionClient, AutoCloseable {
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (RowBatch batch : session.executeStatement(statement, Arrays.asList(parameters), true)
                     .getRows()
-                    .readAllBatches()) {
+                    .readAllBatches(MessageInput.MAX_MESSAGE_BYTES)) {
                 IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow).forEach(rows::add);
             }
             session.finishImplicitTransaction();
@@ -86,29 +90,21 @@ final class LocalSession implements SessionClient, AutoCloseable {
         return type.getEnumId() == 0
                 ? type.toString()
                 : String.valueOf(executeSql(
-                                "SELECT format_type($1::bigint::oid, NULL)",
+                                "SELECT pg_catalog.format_type($1::bigint::oid, NULL)",
                                 Integer.toUnsignedLong(type.getClientOid()))
                         .getFirst()
                         .getFirst());
     }
 
-    /** Returns the columns whose rows in pg_attribute meet {@code condition}, as of the first call. */
-    List<String> listColumnNames(TableName table, String condition) {
-        return columnNamesByQuery.computeIfAbsent(
-                List.of(table.formatSql(), condition),
-                _ -> executeSql(
-                                "SELECT attname::text FROM pg_attribute WHERE attrelid = $1::text::regclass AND NOT attisdropped AND "
-                                        + condition,
-                                table.formatSql())
-                        .stream()
-                        .map(row -> String.valueOf(row.getFirst()))
-                        .toList());
+    SchemaCatalog peekCatalog() {
+        return session.peekCatalog();
     }
 
-    /** Begins a transaction block, in which {@link #listColumnNames} reads the catalog again. */
+    /** Begins a transaction block and takes its snapshot, so that a name in {@link #peekCatalog} means the same table in each statement. */
     void beginChanges() {
-        columnNamesByQuery.clear();
         executeSql("BEGIN");
+        assumedRoleName = null;
+        executeSql("SELECT 1 FROM pg_wharf.subscription_progress WHERE id = -1");
     }
 
     /** Inserts the rows that {@code input} returns for {@code columnNames}, or for all columns if there are none. */
@@ -119,19 +115,36 @@ final class LocalSession implements SessionClient, AutoCloseable {
                         table.formatSql(), columnNames.isEmpty() ? "" : "(" + TableName.quoteNames(columnNames) + ")"));
     }
 
-    /** Until the transaction ends, the defaults and checks of {@code table} run with the privileges of its owner, not those of a superuser. */
-    void assumeOwner(TableName table) {
-        if (!ownerNames.containsKey(table)) {
-            executeSql("SET LOCAL ROLE NONE");
+    /**
+     * Until the transaction of {@link #beginChanges} ends, the defaults and checks of {@code table} run with the privileges of their author, not those of a superuser.
+     * For a partition, that is the owner of the partitioned table.
+     */
+    void assumeOwner(TableDefinition table) {
+        SchemaCatalog catalog = peekCatalog();
+        TableDefinition storage = catalog.getStorageTable(table);
+        AccessList list = catalog.getAccessLists().get(new AccessKey.Relation(storage.id()));
+        String ownerId = list == null ? null : list.owner();
+        String roleName = ownerId == null
+                ? readOwnerName(storage)
+                : roleNamesById.computeIfAbsent(ownerId, _ -> readOwnerName(storage));
+        if (!roleName.equals(assumedRoleName)) {
+            executeSql("SET LOCAL ROLE " + TableName.quoteName(roleName));
+            assumedRoleName = roleName;
         }
-        executeSql("SET LOCAL ROLE "
-                + TableName.quoteName(ownerNames.computeIfAbsent(
-                        table,
-                        _ -> String.valueOf(executeSql(
-                                        "SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1::text::regclass",
-                                        table.formatSql())
-                                .getFirst()
-                                .getFirst()))));
+    }
+
+    void leaveOwner() {
+        executeSql("SET LOCAL ROLE NONE");
+        assumedRoleName = null;
+    }
+
+    private String readOwnerName(TableDefinition table) {
+        leaveOwner();
+        return String.valueOf(executeSql(
+                        "SELECT pg_catalog.pg_get_userbyid(relowner) FROM pg_catalog.pg_class WHERE oid = $1::text::regclass",
+                        TableName.of(table).formatSql())
+                .getFirst()
+                .getFirst());
     }
 
     private SqlSession.PreparedStatement prepareSql(String sql) {

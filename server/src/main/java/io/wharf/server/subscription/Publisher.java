@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.format.JsonText;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,40 +17,66 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
+import org.postgresql.copy.CopyDual;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
 import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A replication connection to the PostgreSQL server of a subscription. A position is a log sequence number. */
+/** A connection to the PostgreSQL server of a subscription. A position is a log sequence number. */
 final class Publisher implements AutoCloseable {
     private static final int MIN_MAJOR_VERSION = 15;
     /** A new slot waits for the publisher's open write transactions, and a filtered copy may send nothing for a long time. */
     private static final int SOCKET_TIMEOUT_SECONDS = 600;
 
+    /** For requests that do not wait for the publisher's transactions. */
+    private static final int SHORT_TIMEOUT_SECONDS = 60;
+
+    private static final int GENERATED_COLUMNS_MAJOR_VERSION = 18;
+    private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
     /** {@code rowFilter} is a condition in the publisher's SQL. */
-    record PublishedTable(int oid, List<String> columnNames, String rowFilter, boolean partitioned) {}
+    record PublishedTable(TableName name, int oid, List<String> columnNames, String rowFilter, boolean partitioned) {
+        String formatSource() {
+            return (partitioned ? "" : "ONLY ") + name.formatSql();
+        }
+    }
+
+    record Identity(String systemId, long flushPosition, boolean isStandby) {}
+
+    record Slot(long position, boolean isActive) {}
 
     private final Subscription subscription;
-    private final Connection connection;
+    private final BaseConnection connection;
 
-    Publisher(Subscription subscription) throws SQLException {
+    /** Only a connection that {@code replicates} can create a snapshot or a stream. */
+    Publisher(Subscription subscription, boolean replicates) throws SQLException {
         this.subscription = subscription;
         PGSimpleDataSource source = ConnectionStrings.createDataSource(subscription.connection());
-        source.setReplication("database");
+        if (replicates) {
+            source.setReplication("database");
+        }
         source.setAssumeMinServerVersion("10");
         source.setPreferQueryMode(PreferQueryMode.SIMPLE);
+        source.setStringType("unspecified");
         source.setTcpKeepAlive(true);
         source.setLoginTimeout(source.getConnectTimeout());
-        source.setSocketTimeout(SOCKET_TIMEOUT_SECONDS);
+        source.setSocketTimeout(replicates ? SOCKET_TIMEOUT_SECONDS : SHORT_TIMEOUT_SECONDS);
         source.setOptions(
-                "-c intervalstyle=postgres -c extra_float_digits=3 -c bytea_output=hex -c row_security=off -c statement_timeout=0 -c idle_in_transaction_session_timeout=0 -c search_path=pg_catalog");
-        connection = source.getConnection();
-        if (connection.getMetaData().getDatabaseMajorVersion() < MIN_MAJOR_VERSION) {
-            connection.close();
-            throw WharfException.createUnsupported("a publisher before PostgreSQL " + MIN_MAJOR_VERSION);
+                "-c intervalstyle=postgres -c extra_float_digits=3 -c bytea_output=hex -c row_security=off -c statement_timeout=0 -c idle_in_transaction_session_timeout=0 -c idle_session_timeout=0 -c search_path=pg_catalog -c wal_sender_timeout="
+                        + ReplicationStream.TIMEOUT.toMillis());
+        connection = source.getConnection().unwrap(BaseConnection.class);
+        try {
+            if (connection.getMetaData().getDatabaseMajorVersion() < MIN_MAJOR_VERSION) {
+                throw WharfException.createUnsupported("a publisher before PostgreSQL " + MIN_MAJOR_VERSION);
+            }
+            // The driver sends the zone of this host, which overrides an option.
+            runSql("SET TimeZone = 'UTC'");
+        } catch (SQLException | WharfException error) {
+            close();
+            throw error;
         }
     }
 
@@ -59,7 +84,7 @@ final class Publisher implements AutoCloseable {
         return LogSequenceNumber.valueOf(position).asString();
     }
 
-    Map<TableName, PublishedTable> listTables() throws SQLException {
+    List<PublishedTable> listTables() throws SQLException {
         Map<TableName, PublishedTable> tables = new LinkedHashMap<>();
         for (String publicationName : subscription.publicationNames()) {
             if (runSql("SELECT 1 FROM pg_publication WHERE pubname = ?", publicationName)
@@ -68,14 +93,22 @@ final class Publisher implements AutoCloseable {
                         SqlState.UNDEFINED_OBJECT,
                         "publication \"%s\" does not exist on the publisher".formatted(publicationName));
             }
-            for (List<String> row : runSql("""
-                    SELECT schemaname, tablename, to_json(attnames), coalesce(rowfilter, 'true'), relkind, pg_class.oid
+            // Release 15 lists generated columns, which only release 18 can publish.
+            for (List<String> row : runSql(
+                    """
+                    SELECT schemaname, tablename,
+                        to_json(ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pg_class.oid AND attname = ANY (attnames)
+                            AND attnum > 0 AND NOT attisdropped AND (attgenerated = '' OR %s) ORDER BY attnum)),
+                        coalesce(rowfilter, 'true'), relkind, pg_class.oid
                     FROM pg_publication_tables JOIN pg_namespace n ON nspname = schemaname
-                    JOIN pg_class ON relnamespace = n.oid AND relname = tablename WHERE pubname = ? ORDER BY 1, 2""", publicationName)) {
+                    JOIN pg_class ON relnamespace = n.oid AND relname = tablename WHERE pubname = ? ORDER BY 1, 2""".formatted(connection.getMetaData().getDatabaseMajorVersion()
+                            >= GENERATED_COLUMNS_MAJOR_VERSION),
+                    publicationName)) {
                 TableName name = new TableName(row.get(0), row.get(1));
                 tables.merge(
                         name,
                         new PublishedTable(
+                                name,
                                 Integer.parseUnsignedInt(row.get(5)),
                                 Streams.stream(JsonText.parseJson(row.get(2)))
                                         .map(JsonNode::asText)
@@ -88,6 +121,7 @@ final class Publisher implements AutoCloseable {
                                         "publishing different columns of table " + name.formatSql());
                             }
                             return new PublishedTable(
+                                    name,
                                     first.oid(),
                                     first.columnNames(),
                                     first.rowFilter() + " OR " + second.rowFilter(),
@@ -105,15 +139,45 @@ final class Publisher implements AutoCloseable {
                     runSql("SELECT relid::oid FROM pg_partition_tree(?::oid) WHERE level > 0", oid);
             tables.values().removeIf(table -> partitionOids.contains(List.of(Integer.toUnsignedString(table.oid()))));
         }
-        return tables;
+        return List.copyOf(tables.values());
     }
 
-    /** Returns the position of the new slot. */
-    long createSlot() throws SQLException {
-        return parsePosition(
-                runSql("SELECT lsn FROM pg_create_logical_replication_slot(?, 'pgoutput')", subscription.getSlotName())
-                        .getFirst()
-                        .getFirst());
+    /** Returns whether one of the publications may not have existed yet at the position of the slot. */
+    boolean hasRecentPublication(List<String> publicationNames) throws SQLException {
+        for (String name : publicationNames) {
+            if (!runSql("""
+                    SELECT 1 FROM pg_publication p, pg_replication_slots
+                    WHERE pubname = ? AND slot_name = ? AND age(p.xmin) BETWEEN 0 AND age(catalog_xmin)""", name, subscription.getSlotName()).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Identity identifySystem() throws SQLException {
+        List<String> row = runSql("IDENTIFY_SYSTEM").getFirst();
+        return new Identity(
+                row.get(0),
+                parsePosition(row.get(2)),
+                !runSql("SELECT 1 WHERE pg_is_in_recovery()").isEmpty());
+    }
+
+    /** Waits for the publisher's open write transactions, and returns the name of a slot that ends with this connection. */
+    String createTemporarySlot() throws SQLException {
+        String name = generateSlotName();
+        runSql("SELECT FROM pg_create_logical_replication_slot(?, 'pgoutput', true)", name);
+        return name;
+    }
+
+    /** Creates the subscription's slot from the slot {@code temporaryName} without waiting, and returns its position. */
+    long persistSlot(String temporaryName) throws SQLException {
+        setTimeout(SHORT_TIMEOUT_SECONDS);
+        return parsePosition(runSql(
+                        "SELECT lsn FROM pg_copy_logical_replication_slot(?, ?, false)",
+                        temporaryName,
+                        subscription.getSlotName())
+                .getFirst()
+                .getFirst());
     }
 
     void dropSlot() throws SQLException {
@@ -122,82 +186,134 @@ final class Publisher implements AutoCloseable {
                 subscription.getSlotName());
     }
 
-    /** Ends the stream of an earlier worker of the subscription {@code id}, whose node may be paused or unreachable. */
-    void releaseSlot(long id) throws SQLException {
+    /** Ends the stream of an earlier worker of {@code entry} in the same cluster, whose node may be paused or unreachable. */
+    void releaseSlot(SubscriptionStore.Entry entry) throws SQLException {
         runSql("""
                 SELECT pg_terminate_backend(pid, 5000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-                WHERE slot_name = ? AND application_name = ?""", subscription.getSlotName(), formatApplicationName(id));
+                WHERE slot_name = ? AND application_name = ?""", subscription.getSlotName(), formatApplicationName(entry));
     }
 
-    long readSlotPosition() throws SQLException {
-        return parsePosition(runSql(
-                        "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ? AND confirmed_flush_lsn IS NOT NULL",
+    /** Throws unless the slot exists, and has the changes from {@code appliedPosition} on. Any slot suffices for position 0. */
+    Slot checkSlot(long appliedPosition) throws SQLException {
+        Slot slot = runSql(
+                        "SELECT confirmed_flush_lsn, active FROM pg_replication_slots WHERE slot_name = ? AND database = current_database() AND confirmed_flush_lsn IS NOT NULL",
                         subscription.getSlotName())
                 .stream()
                 .findAny()
+                .map(row ->
+                        new Slot(parsePosition(row.getFirst()), row.getLast().equals("t")))
                 .orElseThrow(() -> new WharfException(
                         SqlState.UNDEFINED_OBJECT,
                         "replication slot \"%s\" does not exist on the publisher"
-                                .formatted(subscription.getSlotName())))
-                .getFirst());
+                                .formatted(subscription.getSlotName())));
+        if (appliedPosition != 0 && slot.position() > appliedPosition) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the replication slot is at %s, but the changes after %s are not applied; create the subscription again on empty tables"
+                            .formatted(formatPosition(slot.position()), formatPosition(appliedPosition)));
+        }
+        return slot;
     }
 
     /** Begins a transaction that sees exactly the commits before the returned position. */
     long beginSnapshot() throws SQLException {
         runSql("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
-        return parsePosition(runSql("CREATE_REPLICATION_SLOT wharf_copy_%x TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')"
-                        .formatted(ThreadLocalRandom.current().nextLong()))
+        return parsePosition(runSql("CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')"
+                        .formatted(generateSlotName()))
                 .getFirst()
                 .get(1));
     }
 
-    /** Returns the published rows in COPY's text format. */
-    CopyOut copyTable(TableName name, PublishedTable table) throws SQLException {
-        return connection
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyOut("COPY (SELECT %s FROM %s %s WHERE %s) TO STDOUT"
-                        .formatted(
-                                TableName.quoteNames(table.columnNames()),
-                                table.partitioned() ? "" : "ONLY",
-                                name.formatSql(),
-                                table.rowFilter()));
+    /**
+     * Keeps DDL from changing {@code table} until the snapshot ends, and throws 40001 if it has already been rewritten, truncated, replaced
+     * or partitioned differently. Such DDL ignores snapshots. The functions in the query return the current state, unlike its tables.
+     */
+    void lockTable(PublishedTable table) throws SQLException {
+        // LOCK TABLE would need a privilege on all columns.
+        runSql("SELECT FROM %s LIMIT 0".formatted(table.formatSource()));
+        if (!runSql(
+                        """
+                        WITH RECURSIVE past (oid) AS (
+                            SELECT ?::oid UNION SELECT inhrelid FROM past JOIN pg_class c USING (oid) JOIN pg_inherits ON inhparent = c.oid WHERE relkind = 'p'),
+                        present (oid) AS (SELECT ?::regclass::oid UNION SELECT relid::oid FROM pg_partition_tree(?::regclass))
+                        SELECT 1 FROM past FULL JOIN present ON past.oid = present.oid LEFT JOIN pg_class c ON c.oid = past.oid
+                        WHERE past.oid IS NULL OR present.oid IS NULL OR relfilenode <> coalesce(pg_relation_filenode(c.oid), 0)""",
+                        Integer.toUnsignedString(table.oid()),
+                        table.name().formatSql(),
+                        table.name().formatSql())
+                .isEmpty()) {
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "the publisher has rewritten table %s since the snapshot of the copy"
+                            .formatted(table.name().formatSql()));
+        }
     }
 
-    PGReplicationStream openStream(long id, long position) throws SQLException {
-        runSql("SELECT set_config('application_name', ?, false)", formatApplicationName(id));
-        return connection
-                .unwrap(PGConnection.class)
-                .getReplicationAPI()
-                .replicationStream()
-                .logical()
-                .withSlotName(TableName.quoteName(subscription.getSlotName()))
-                .withStartPosition(LogSequenceNumber.valueOf(position))
-                .withSlotOption("proto_version", 1)
-                .withSlotOption(
-                        "publication_names",
-                        TableName.quoteNames(subscription.publicationNames()).replace("'", "''"))
-                .withStatusInterval(1, TimeUnit.SECONDS)
-                .withAutomaticFlush(false)
-                .start();
+    /** Returns the published rows in COPY's text format. */
+    MessageInput copyTable(PublishedTable table) throws SQLException {
+        return new MessageInput(
+                connection,
+                connection
+                        .getCopyAPI()
+                        .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
+                                .formatted(
+                                        TableName.quoteNames(table.columnNames()),
+                                        table.formatSource(),
+                                        table.rowFilter())));
+    }
+
+    ReplicationStream openStream(SubscriptionStore.Entry entry, List<String> publicationNames, long position)
+            throws SQLException {
+        setTimeout(Math.toIntExact(ReplicationStream.TIMEOUT.toSeconds()));
+        runSql("SELECT set_config('application_name', ?, false)", formatApplicationName(entry));
+        CopyDual copy = connection
+                .getCopyAPI()
+                .copyDual("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')"
+                        .formatted(
+                                TableName.quoteName(subscription.getSlotName()),
+                                formatPosition(position),
+                                TableName.quoteNames(publicationNames).replace("'", "''")));
+        return new ReplicationStream(copy, new MessageInput(connection, copy));
+    }
+
+    /** Closes the connection, and ends its statement on the publisher. Any thread may call this, and it does not wait. */
+    void cancelRequest() {
+        close();
+        Thread.startVirtualThread(() -> {
+            try {
+                connection.getQueryExecutor().sendQueryCancel();
+            } catch (SQLException error) {
+                LOG.debug("cannot cancel the request of subscription {}", subscription.name(), error);
+            }
+        });
     }
 
     /** Any thread may call this. */
     @Override
-    public void close() throws SQLException {
-        connection.abort(Runnable::run);
+    public void close() {
+        connection.getQueryExecutor().abort();
     }
 
-    private static String formatApplicationName(long id) {
-        return "wharf subscription " + id;
+    private void setTimeout(int timeoutSeconds) throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, Math.toIntExact(TimeUnit.SECONDS.toMillis(timeoutSeconds)));
     }
 
-    private static long parsePosition(String text) {
+    private static String generateSlotName() {
+        return "wharf_copy_%x".formatted(ThreadLocalRandom.current().nextLong());
+    }
+
+    /** A restored copy of a cluster has the same subscription ids. */
+    private static String formatApplicationName(SubscriptionStore.Entry entry) {
+        return "wharf subscription %d %x"
+                .formatted(entry.id(), entry.definition().clusterId().hashCode());
+    }
+
+    static long parsePosition(String text) {
         return LogSequenceNumber.valueOf(text).asLong();
     }
 
     @CanIgnoreReturnValue
-    private List<List<String>> runSql(String sql, String... parameters) throws SQLException {
+    List<List<String>> runSql(String sql, String... parameters) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             for (int index = 0; index < parameters.length; index++) {
                 statement.setString(index + 1, parameters[index]);

@@ -1,14 +1,19 @@
 package io.wharf.server.subscription;
 
+import com.google.common.base.Splitter;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The definition of a subscription, which is stored as JSON.
  *
  * @param clusterId the cluster that enabled it. The restored copy of a cluster must not consume the original's slot
- * @param options the parameters of CREATE SUBSCRIPTION that last
+ * @param options the parameters of CREATE SUBSCRIPTION that last, and state that earlier releases must preserve without knowing it
  */
 record Subscription(
         String name,
@@ -21,8 +26,26 @@ record Subscription(
     static final String NO_SLOT = "none";
     static final long UNCOPIED = -1;
 
+    /** The local id of a table that an earlier release has stored. */
+    static final long UNRESOLVED_ID = 0;
+    /** The local id of such a table if it no longer existed. */
+    static final long MISSING_ID = -1;
+
+    /** Records that the publisher has lost applied changes, which may not show once its log has grown again. */
+    static final String REVERTED_OPTION = "publisher_reverted";
+
+    private static final String PREVIOUS_PUBLICATIONS_OPTION = "previous_publications";
+
     /** The initial copy of the table has the transactions that commit before {@code copyPosition}, which is {@link #UNCOPIED} until then. */
-    record Table(TableName name, int publisherOid, long copyPosition) {}
+    record Table(TableName name, int publisherOid, long copyPosition, long localId) {
+        Table withCopyPosition(long position) {
+            return new Table(name, publisherOid, position, localId);
+        }
+
+        Table withLocalId(long id) {
+            return new Table(name, publisherOid, copyPosition, id);
+        }
+    }
 
     boolean hasOption(String optionName) {
         return Boolean.parseBoolean(options.get(optionName));
@@ -36,11 +59,44 @@ record Subscription(
         return options.getOrDefault("slot_name", NO_SLOT);
     }
 
-    List<TableName> listUncopiedTables() {
-        return tables.stream()
-                .filter(table -> table.copyPosition() == UNCOPIED)
-                .map(Table::name)
+    List<Table> listUncopiedTables() {
+        return tables.stream().filter(table -> table.copyPosition() == UNCOPIED).toList();
+    }
+
+    boolean hasUnresolvedTable() {
+        return tables.stream().anyMatch(table -> table.localId() == UNRESOLVED_ID);
+    }
+
+    /** Returns the position from which the tables need all changes, or 0 for any. Earlier releases stored no position with the first copy. */
+    long getAppliedPosition(long storedPosition) {
+        return storedPosition != 0
+                ? storedPosition
+                : tables.stream()
+                        .mapToLong(Table::copyPosition)
+                        .filter(position -> position > 0)
+                        .min()
+                        .orElse(0);
+    }
+
+    /** Returns the publications before their last change, until the stream has caught up with that. */
+    List<String> listPreviousPublications() {
+        return Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToStream(options.getOrDefault(PREVIOUS_PUBLICATIONS_OPTION, ""))
+                .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
                 .toList();
+    }
+
+    Subscription withPreviousPublications(List<String> names) {
+        return withOptions(Map.of(
+                PREVIOUS_PUBLICATIONS_OPTION,
+                names.stream()
+                        .map(name -> URLEncoder.encode(name, StandardCharsets.UTF_8))
+                        .collect(Collectors.joining(","))));
+    }
+
+    Subscription withoutPreviousPublications() {
+        return withPreviousPublications(List.of());
     }
 
     Subscription withTables(List<Table> newTables) {

@@ -1,10 +1,13 @@
 package io.wharf.server.subscription;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.format.TextFormat;
 import io.wharf.sql.command.SubscriptionCommand;
 import java.sql.SQLException;
@@ -15,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -34,11 +36,14 @@ final class SubscriptionCommands {
     private final LocalSession session;
     private final SubscriptionStore store;
     private final String clusterId;
+    private final Cancellation cancellation;
     private final Map<String, String> options = new TreeMap<>();
     private final boolean connects;
     private final boolean copiesData;
 
-    SubscriptionCommands(SubscriptionCommand command, LocalSession session, String clusterId) {
+    SubscriptionCommands(
+            SubscriptionCommand command, LocalSession session, String clusterId, Cancellation cancellation) {
+        this.cancellation = cancellation;
         this.command = command;
         this.session = session;
         this.store = new SubscriptionStore(session);
@@ -93,10 +98,17 @@ final class SubscriptionCommands {
                     SqlState.UNDEFINED_OBJECT, "subscription \"%s\" does not exist".formatted(command.name()));
         } else if (command.action() == SubscriptionCommand.Action.DROP
                 || command.action() == SubscriptionCommand.Action.DROP_IF_EXISTS) {
-            dropSubscription(entry);
+            dropSubscription(entry, notices);
         } else {
-            Subscription altered = alterDefinition(entry.definition());
-            commitChange(() -> store.replaceDefinition(entry, altered));
+            Subscription altered = alterDefinition(entry);
+            if (!refreshesTables()) {
+                commitChange(() -> store.replaceDefinition(entry, altered));
+                return;
+            }
+            try (Publisher publisher = connectPublisher(altered)) {
+                List<Publisher.PublishedTable> tables = callCancellably(publisher, publisher::listTables);
+                commitChange(() -> store.replaceDefinition(entry, refreshTables(altered, tables)));
+            }
         }
     }
 
@@ -123,9 +135,11 @@ final class SubscriptionCommands {
             notices.accept("the subscription has no tables until ALTER SUBSCRIPTION ... REFRESH PUBLICATION");
             return;
         }
-        try (Publisher publisher = new Publisher(subscription)) {
-            Subscription refreshed = refreshTables(subscription, publisher);
-            long position = createsSlot ? publisher.createSlot() : 0;
+        try (Publisher publisher = connectPublisher(subscription)) {
+            Subscription refreshed = refreshTables(subscription, callCancellably(publisher, publisher::listTables));
+            // A cancelled statement leaves only a temporary slot.
+            long position =
+                    createsSlot ? publisher.persistSlot(callCancellably(publisher, publisher::createTemporarySlot)) : 0;
             try {
                 commitChange(() -> store.addSubscription(refreshed, position));
             } catch (WharfException error) {
@@ -138,13 +152,20 @@ final class SubscriptionCommands {
     }
 
     /** The slot goes first, because a slot without a subscription would keep the publisher's log forever. */
-    private void dropSubscription(SubscriptionStore.Entry entry) {
-        if (!entry.definition().getSlotName().equals(Subscription.NO_SLOT)
-                && entry.definition().clusterId().equals(clusterId)) {
-            try (Publisher publisher = new Publisher(entry.definition())) {
+    private void dropSubscription(SubscriptionStore.Entry entry, Consumer<String> notices) {
+        boolean hasSlot = !entry.definition().getSlotName().equals(Subscription.NO_SLOT);
+        if (hasSlot && !entry.definition().clusterId().equals(clusterId)) {
+            notices.accept(
+                    "replication slot \"%s\" stays on the publisher, because another cluster has enabled the subscription"
+                            .formatted(entry.definition().getSlotName()));
+        } else if (hasSlot) {
+            try (Publisher publisher = connectPublisher(entry.definition())) {
                 commitChange(() ->
                         store.replaceDefinition(entry, entry.definition().withOptions(Map.of("enabled", "false"))));
-                dropSlot(publisher, entry.id());
+                var _ = callCancellably(publisher, () -> {
+                    dropSlot(publisher, entry);
+                    return true;
+                });
             } catch (SQLException error) {
                 throw translateError(error)
                         .withHint(
@@ -155,10 +176,10 @@ final class SubscriptionCommands {
     }
 
     /** A worker can connect again until its node has seen that the subscription is disabled. */
-    private static void dropSlot(Publisher publisher, long id) throws SQLException {
+    private static void dropSlot(Publisher publisher, SubscriptionStore.Entry entry) throws SQLException {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
-                publisher.releaseSlot(id);
+                publisher.releaseSlot(entry);
                 publisher.dropSlot();
                 return;
             } catch (SQLException error) {
@@ -170,7 +191,9 @@ final class SubscriptionCommands {
         }
     }
 
-    private Subscription alterDefinition(Subscription old) throws SQLException {
+    private Subscription alterDefinition(SubscriptionStore.Entry entry) throws SQLException {
+        boolean isRestored = !entry.definition().clusterId().equals(clusterId);
+        Subscription old = isRestored ? entry.definition().withOptions(Map.of("enabled", "false")) : entry.definition();
         Set<String> publicationNames = new LinkedHashSet<>(
                 command.action() == SubscriptionCommand.Action.SET_PUBLICATION ? List.of() : old.publicationNames());
         if (command.action() != SubscriptionCommand.Action.DROP_PUBLICATION) {
@@ -191,14 +214,70 @@ final class SubscriptionCommands {
                         old.options(),
                         old.tables())
                 .withOptions(options));
-        if (!connects
-                || (command.action() != SubscriptionCommand.Action.REFRESH_PUBLICATION
-                        && command.publicationNames().isEmpty())) {
-            return altered;
+        if (isRestored && altered.clusterId().equals(clusterId)) {
+            requireUnusedSlot(entry.id(), altered);
         }
-        try (Publisher publisher = new Publisher(altered)) {
-            return refreshTables(altered, publisher);
+        if (command.action() == SubscriptionCommand.Action.SET_CONNECTION) {
+            return altered.withOptions(Map.of(Subscription.REVERTED_OPTION, "false"));
         }
+        return old.publicationNames().containsAll(publicationNames)
+                        || !old.listPreviousPublications().isEmpty()
+                ? altered
+                : altered.withPreviousPublications(old.publicationNames());
+    }
+
+    private boolean refreshesTables() {
+        return connects
+                && (command.action() == SubscriptionCommand.Action.REFRESH_PUBLICATION
+                        || !command.publicationNames().isEmpty());
+    }
+
+    /** A restored cluster takes over a slot only if it can continue there, and the original does not use it. */
+    private void requireUnusedSlot(long id, Subscription subscription) throws SQLException {
+        long position = subscription.getAppliedPosition(
+                store.findProgress(id).orElseThrow().position());
+        try (Publisher publisher = connectPublisher(subscription)) {
+            if (callCancellably(publisher, () -> publisher.checkSlot(position)).isActive()) {
+                throw new WharfException(
+                                SqlState.OBJECT_IN_USE,
+                                "replication slot \"%s\" is in use by another subscriber"
+                                        .formatted(subscription.getSlotName()))
+                        .withHint(
+                                "Disable the subscription in the original cluster, or create it again with another slot_name.");
+            }
+        }
+    }
+
+    private interface Request<T> {
+        T sendRequest() throws SQLException;
+    }
+
+    private Publisher connectPublisher(Subscription subscription) throws SQLException {
+        try {
+            return cancellation.runWithCancellableWaits(() -> Cancellation.callCancellably(
+                    () -> {
+                        try {
+                            return new Publisher(subscription, true);
+                        } catch (SQLException error) {
+                            throw new UncheckedExecutionException(error);
+                        }
+                    },
+                    Publisher::close));
+        } catch (UncheckedExecutionException error) {
+            throw (SQLException) Objects.requireNonNull(error.getCause());
+        }
+    }
+
+    private <T> T callCancellably(Publisher publisher, Request<T> request) throws SQLException {
+        T result;
+        try (var _ = cancellation.addListener(publisher::cancelRequest)) {
+            result = request.sendRequest();
+        } catch (SQLException error) {
+            cancellation.throwIfCancelled();
+            throw error;
+        }
+        cancellation.throwIfCancelled();
+        return result;
     }
 
     private String selectArgument(SubscriptionCommand.Action action, String otherwise) {
@@ -227,19 +306,23 @@ final class SubscriptionCommands {
         return subscription;
     }
 
-    private Subscription refreshTables(Subscription subscription, Publisher publisher) throws SQLException {
-        Map<TableName, Subscription.Table> oldTables =
-                Maps.uniqueIndex(subscription.tables(), Subscription.Table::name);
+    private Subscription refreshTables(Subscription subscription, List<Publisher.PublishedTable> publishedTables) {
+        List<Subscription.Table> oldTables = TableMapping.resolveLocalIds(subscription.tables(), session.peekCatalog());
         List<Subscription.Table> tables = new ArrayList<>();
-        publisher.listTables().forEach((name, table) -> {
-            var _ = session.describeColumns(name, table.columnNames());
-            tables.add(new Subscription.Table(
-                    name,
+        for (Publisher.PublishedTable table : publishedTables) {
+            var _ = session.describeColumns(table.name(), table.columnNames());
+            TableDefinition local = TableMapping.findTable(session.peekCatalog(), table.name())
+                    .orElseThrow(() -> new WharfException(
+                            SqlState.WRONG_OBJECT_TYPE,
+                            "%s is not a table".formatted(table.name().formatSql())));
+            tables.add(TableMapping.refreshTable(
+                    oldTables,
                     table.oid(),
-                    Optional.ofNullable(oldTables.get(name))
-                            .map(Subscription.Table::copyPosition)
-                            .orElse(copiesData ? Subscription.UNCOPIED : 0)));
-        });
+                    local,
+                    copiesData,
+                    name -> !session.executeSql("SELECT 1 FROM %s LIMIT 1".formatted(name.formatSql()))
+                            .isEmpty()));
+        }
         return subscription.withTables(tables);
     }
 

@@ -2,16 +2,10 @@ package io.wharf.server.subscription;
 
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.format.OutputBuffer;
-import io.wharf.pgwire.copy.CopyDecoder;
-import io.wharf.sql.command.CopyOptions;
 import java.sql.SQLException;
-import java.time.ZoneOffset;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -20,183 +14,284 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
-import org.postgresql.copy.CopyOut;
-import org.postgresql.replication.PGReplicationStream;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt to make the initial copy of a subscription, or to apply its changes. It can end at any point without a loss or a repetition. */
-final class SubscriptionRun {
-    private static final CopyOptions TEXT_FORMAT = new CopyOptions(
-            CopyOptions.Format.TEXT, '\t', "\\N", CopyOptions.Header.ABSENT, '"', '"', Set.of(), Set.of(), Set.of());
+final class SubscriptionRun implements AutoCloseable {
+    private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final SubscriptionStore.Entry entry;
     private final Publisher publisher;
     private final LocalSession session;
     private final SubscriptionStore store;
-    private final Map<TableName, TableChanges> changesByTable = new LinkedHashMap<>();
+    private final PublisherCatalog publisherCatalog;
+    private final TableMapping mapping;
+    private final ChangeApplier applier;
+    private final long isolationPosition;
+    private final Runnable progressListener;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("subscription-applier").daemon().factory());
+
+    private @Nullable ChangeReader reader;
+    private boolean isPublisherBehind;
     private volatile long committedPosition;
+    /** The end of the publisher's log when this run began. */
+    private long catchUpPosition;
+    /** The end of the publisher's log at the last check. An idle stream that has not reached it is behind. */
+    private long checkedPosition;
+
+    private long checkNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
+    private long sourceMicros;
     private boolean isInTransaction;
 
-    SubscriptionRun(SubscriptionStore.Entry entry, Publisher publisher, LocalSession session) {
+    /** Each source transaction that commits before {@code isolationPosition} gets a commit of its own. */
+    SubscriptionRun(
+            SubscriptionStore.Entry entry,
+            Publisher publisher,
+            LocalSession session,
+            long isolationPosition,
+            Runnable progressListener) {
         this.entry = entry;
         this.publisher = publisher;
         this.session = session;
         this.store = new SubscriptionStore(session);
+        this.publisherCatalog = new PublisherCatalog(entry.definition());
+        this.mapping = new TableMapping(entry.definition().tables(), session, publisherCatalog);
+        this.applier = new ChangeApplier(session, mapping, publisherCatalog);
+        this.isolationPosition = isolationPosition;
+        this.progressListener = progressListener;
+    }
+
+    boolean isPublisherReverted() {
+        return isPublisherBehind || (reader != null && reader.isPublisherReverted());
+    }
+
+    /** Returns a position past the transactions that this run has read, unless it has committed all of them or did not group them. */
+    long getUncommittedPosition() {
+        return reader != null && committedPosition >= isolationPosition && reader.getReadPosition() > committedPosition
+                ? reader.getReadPosition()
+                : 0;
     }
 
     /** Copies the new tables from one snapshot, in one commit that also changes the definition. */
     void copyTables() throws SQLException, InterruptedException {
+        StreamHistory history = verifyPublisher();
+        List<String> publicationNames = selectPublications();
         long position = publisher.beginSnapshot();
-        Map<TableName, Publisher.PublishedTable> publishedTables = publisher.listTables();
         session.beginChanges();
-        for (TableName name : entry.definition().listUncopiedTables()) {
-            Publisher.PublishedTable table = publishedTables.get(name);
-            if (table == null) {
-                throw new WharfException(
-                        SqlState.UNDEFINED_TABLE,
-                        "table %s is no longer published; run ALTER SUBSCRIPTION ... REFRESH PUBLICATION"
-                                .formatted(name.formatSql()));
-            }
-            session.assumeOwner(name);
-            CopyOut rows = publisher.copyTable(name, table);
-            session.copyRows(
-                    name,
-                    table.columnNames(),
-                    columns -> new CopyDecoder(
-                            target -> readRow(rows, target), name.name(), columns, TEXT_FORMAT, ZoneOffset.UTC));
-        }
+        new TableCopier(publisher, session, mapping)
+                .copyTables(entry.definition().listUncopiedTables());
+        publisher.close();
         Subscription copied = entry.definition()
+                .withoutPreviousPublications()
                 .withTables(entry.definition().tables().stream()
                         .map(table -> table.copyPosition() == Subscription.UNCOPIED
-                                ? new Subscription.Table(table.name(), table.publisherOid(), position)
+                                ? table.withCopyPosition(position)
                                 : table)
                         .toList());
+        ChangeReader.BatchEnd end;
         if (copied.tables().size() > entry.definition().listUncopiedTables().size()) {
-            catchUp(copied, position);
+            end = catchUp(copied, history, publicationNames, position);
+        } else {
+            end = new ChangeReader.BatchEnd(
+                    StreamHistory.createEmpty(history.systemId(), copied.publicationNames(), position),
+                    sourceMicros,
+                    false);
         }
-        session.executeSql("SET LOCAL ROLE NONE");
+        session.leaveOwner();
+        store.advancePosition(entry, committedPosition, end.history(), end.sourceMicros(), true);
         store.replaceDefinition(entry, copied);
         session.executeSql("COMMIT");
     }
 
-    /** Brings the earlier tables to {@code position} or beyond, so that the commit of a copy shows one state of the publisher. */
-    private void catchUp(Subscription copied, long position) throws SQLException, InterruptedException {
-        try (Publisher source = new Publisher(copied)) {
-            ChangeReader reader = new ChangeReader(openStream(source), copied, committedPosition);
-            ChangeDecoder.Commit commit;
-            do {
-                ChangeReader.Batch batch = reader.readBatch(() -> false);
-                applyChanges(batch);
-                commit = batch.commit();
-            } while (commit == null || commit.endPosition() < position);
-            session.executeSql("SET LOCAL ROLE NONE");
-            store.advancePosition(entry, committedPosition, commit.endPosition(), commit.timeMicros());
-        }
-    }
-
-    private PGReplicationStream openStream(Publisher source) throws SQLException {
-        committedPosition = store.findProgress(entry.id()).orElseThrow().position();
-        source.releaseSlot(entry.id());
-        long slotPosition = source.readSlotPosition();
-        // The publisher would skip to the slot's position without an error.
-        if (committedPosition != 0 && slotPosition > committedPosition) {
-            throw new WharfException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the replication slot is at %s, but the changes after %s are not applied; create the subscription again on empty tables"
-                            .formatted(
-                                    Publisher.formatPosition(slotPosition),
-                                    Publisher.formatPosition(committedPosition)));
-        }
-        return source.openStream(entry.id(), Math.max(committedPosition, slotPosition));
-    }
-
-    private static boolean readRow(CopyOut rows, OutputBuffer target) {
-        try {
-            byte[] row = rows.readFromCopy();
-            if (row != null) {
-                target.writeBytes(row);
-            }
-            return row != null;
-        } catch (SQLException error) {
-            throw SubscriptionCommands.translateError(error);
-        }
-    }
-
-    /** Runs until it fails. This thread reads the next batch while another applies the last. */
-    void applyStream(Runnable commitListener) throws SQLException, InterruptedException, ExecutionException {
-        PGReplicationStream stream = openStream(publisher);
-        ChangeReader reader = new ChangeReader(stream, entry.definition(), committedPosition);
-        try (ExecutorService applier = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("subscription-applier").daemon().factory())) {
-            Future<?> application = CompletableFuture.completedFuture(true);
+    /** Brings the earlier tables to {@code position}, so that the commit of a copy shows one state of the publisher. */
+    private ChangeReader.BatchEnd catchUp(
+            Subscription copied, StreamHistory history, List<String> publicationNames, long position)
+            throws SQLException, InterruptedException {
+        try (Publisher source = new Publisher(copied, true)) {
+            ChangeReader changes = openReader(
+                    source, copied, history, publicationNames, new ChangeReader.Bounds(0, position, position));
             while (true) {
-                Future<?> lastApplication = application;
-                ChangeReader.Batch batch = reader.readBatch(() -> {
-                    reader.confirmPosition(committedPosition);
-                    if (lastApplication.state() == Future.State.FAILED) {
-                        throw new CompletionException(lastApplication.exceptionNow());
-                    }
-                    return !lastApplication.isDone();
-                });
-                awaitApplication(application, stream);
-                application = applier.submit(() -> applyBatch(batch, commitListener), true);
+                ChangeReader.Batch batch = changes.readBatch(() -> false);
+                applier.applyChanges(batch.changes());
+                changes.getStream().getInput().releaseMemory();
+                ChangeReader.BatchEnd end = batch.end();
+                if (end != null && end.history().position() >= position) {
+                    return end;
+                }
             }
         }
     }
 
-    /** The publisher ends a connection that sends no status. */
-    private static void awaitApplication(Future<?> application, PGReplicationStream stream)
+    /**
+     * Opens the stream, and applies the transactions that the publisher had committed by then. Returns false if that has changed
+     * the definition, which ends this run.
+     */
+    boolean applyBacklog() throws SQLException, InterruptedException, ExecutionException {
+        StreamHistory history = verifyPublisher();
+        List<String> publicationNames = selectPublications();
+        boolean hasPreviousPublications =
+                !entry.definition().listPreviousPublications().isEmpty();
+        var _ = openReader(
+                publisher,
+                entry.definition(),
+                history,
+                publicationNames,
+                new ChangeReader.Bounds(
+                        isolationPosition,
+                        catchUpPosition,
+                        hasPreviousPublications ? catchUpPosition : Long.MAX_VALUE));
+        try {
+            applyStream(catchUpPosition);
+        } catch (SQLException error) {
+            if (publicationNames.equals(entry.definition().publicationNames())
+                    || !SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState())) {
+                throw error;
+            }
+            // A previous publication has been dropped, so the current ones take over here.
+            executor.close();
+            session.executeSql("ROLLBACK");
+        }
+        if (hasPreviousPublications) {
+            store.commitDefinition(entry, entry.definition().withoutPreviousPublications());
+        }
+        return !hasPreviousPublications;
+    }
+
+    /** The publisher looks a publication up as of each change, so a new one fails or omits the changes from before its creation. */
+    private List<String> selectPublications() throws SQLException {
+        Subscription definition = entry.definition();
+        List<String> previousNames = definition.listPreviousPublications();
+        return !previousNames.isEmpty()
+                        && publisher.hasRecentPublication(definition.publicationNames().stream()
+                                .filter(name -> !previousNames.contains(name))
+                                .toList())
+                ? previousNames
+                : definition.publicationNames();
+    }
+
+    /** Throws unless the publisher and its slot can continue at the applied position. It would skip changes without an error. */
+    private StreamHistory verifyPublisher() throws SQLException {
+        if (entry.definition().hasOption(Subscription.REVERTED_OPTION)) {
+            throw ChangeReader.createReversionError();
+        }
+        SubscriptionStore.Progress progress = store.findProgress(entry.id()).orElseThrow();
+        committedPosition = progress.position();
+        sourceMicros = progress.sourceMicros();
+        StreamHistory stored = progress.history();
+        Publisher.Identity identity = publisher.identifySystem();
+        if (stored != null && !stored.systemId().equals(identity.systemId())) {
+            throw new WharfException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the publisher has the system identifier %s, but the applied changes are from %s"
+                                    .formatted(identity.systemId(), stored.systemId()))
+                    .withHint("Correct the connection string, or create the subscription again on empty tables.");
+        }
+        long appliedPosition = entry.definition().getAppliedPosition(committedPosition);
+        if (identity.flushPosition() < appliedPosition) {
+            // A standby may still replay the log that it had sent.
+            isPublisherBehind = !identity.isStandby();
+            throw ChangeReader.createReversionError();
+        }
+        publisher.releaseSlot(entry);
+        long slotPosition = publisher.checkSlot(appliedPosition).position();
+        catchUpPosition = identity.flushPosition();
+        checkedPosition = catchUpPosition;
+        // An earlier release advances the position without the history.
+        return stored != null && stored.position() == committedPosition
+                ? stored.discardBefore(slotPosition)
+                : StreamHistory.createEmpty(identity.systemId(), List.of(), Math.max(committedPosition, slotPosition));
+    }
+
+    private ChangeReader openReader(
+            Publisher source,
+            Subscription definition,
+            StreamHistory history,
+            List<String> publicationNames,
+            ChangeReader.Bounds bounds)
+            throws SQLException {
+        StreamHistory start = history.publicationNames().equals(publicationNames)
+                ? history
+                : StreamHistory.createEmpty(history.systemId(), publicationNames, history.position());
+        reader = new ChangeReader(
+                source.openStream(entry, publicationNames, start.checkPosition()), definition.tables(), start, bounds);
+        return reader;
+    }
+
+    /** Runs until it fails, or has committed {@code endPosition}. This thread reads the next batch while another applies the last. */
+    void applyStream(long endPosition) throws SQLException, InterruptedException, ExecutionException {
+        ChangeReader changes = Objects.requireNonNull(reader);
+        MessageInput input = changes.getStream().getInput();
+        Future<?> application = CompletableFuture.completedFuture(true);
+        while (true) {
+            Future<?> lastApplication = application;
+            ChangeReader.Batch batch = changes.readBatch(() -> {
+                changes.confirmPosition(committedPosition);
+                if (lastApplication.state() == Future.State.FAILED) {
+                    throw new CompletionException(lastApplication.exceptionNow());
+                }
+                return !lastApplication.isDone();
+            });
+            awaitApplication(application, changes.getStream());
+            application = executor.submit(() -> applyBatch(batch), true);
+            ChangeReader.BatchEnd end = batch.end();
+            boolean isLast = end != null && end.history().position() >= endPosition;
+            if (isLast || input.hasChargedMemory()) {
+                awaitApplication(application, changes.getStream());
+                input.releaseMemory();
+            }
+            if (isLast) {
+                return;
+            }
+        }
+    }
+
+    private static void awaitApplication(Future<?> application, ReplicationStream stream)
             throws SQLException, InterruptedException, ExecutionException {
         while (true) {
             try {
                 application.get(1, TimeUnit.SECONDS);
                 return;
             } catch (TimeoutException _) {
-                stream.forceUpdateStatus();
+                stream.sendStatus(false);
             }
         }
     }
 
-    private void applyBatch(ChangeReader.Batch batch, Runnable commitListener) {
+    private void applyBatch(ChangeReader.Batch batch) {
+        long expectedPosition = checkedPosition;
         if (!isInTransaction) {
             session.beginChanges();
-        }
-        applyChanges(batch);
-        ChangeDecoder.Commit commit = batch.commit();
-        isInTransaction = commit == null;
-        if (commit != null) {
-            session.executeSql("SET LOCAL ROLE NONE");
-            store.advancePosition(entry, committedPosition, commit.endPosition(), commit.timeMicros());
-            session.executeSql("COMMIT");
-            committedPosition = commit.endPosition();
-            commitListener.run();
-        }
-    }
-
-    private void applyChanges(ChangeReader.Batch batch) {
-        for (ChangeDecoder.Message message : batch.changes()) {
-            if (message instanceof ChangeDecoder.RowChange change) {
-                getChanges(change.relation()).addChange(change.oldRow(), change.newRow());
-            } else if (message instanceof ChangeDecoder.Truncation(List<ChangeDecoder.Relation> relations)
-                    && !relations.isEmpty()) {
-                List<TableName> tables =
-                        relations.stream().map(ChangeDecoder.Relation::name).toList();
-                changesByTable.keySet().removeAll(tables);
-                session.executeSql("SET LOCAL ROLE NONE");
-                session.executeSql(
-                        "TRUNCATE " + tables.stream().map(TableName::formatSql).collect(Collectors.joining(", ")));
+            if (System.nanoTime() - checkNanos >= CHECK_INTERVAL_NANOS) {
+                mapping.checkReplacements();
+                checkedPosition = publisherCatalog.readFlushPosition();
+                checkNanos = System.nanoTime();
             }
         }
-        changesByTable.values().forEach(TableChanges::applyChanges);
+        applier.applyChanges(batch.changes());
+        ChangeReader.BatchEnd end = batch.end();
+        isInTransaction = end == null;
+        if (end != null) {
+            // While the publisher decodes a large transaction, the stream is idle but not current.
+            boolean hasProgress = !end.isIdle() || end.history().position() >= expectedPosition;
+            sourceMicros = hasProgress ? end.sourceMicros() : sourceMicros;
+            session.leaveOwner();
+            store.advancePosition(entry, committedPosition, end.history(), sourceMicros, hasProgress);
+            session.executeSql("COMMIT");
+            committedPosition = end.history().position();
+            if (hasProgress) {
+                progressListener.run();
+            }
+        }
     }
 
-    private TableChanges getChanges(ChangeDecoder.Relation relation) {
-        TableChanges changes = changesByTable.get(relation.name());
-        if (changes == null || !changes.getRelation().equals(relation)) {
-            Optional.ofNullable(changes).ifPresent(TableChanges::applyChanges);
-            changes = new TableChanges(session, relation);
-            changesByTable.put(relation.name(), changes);
+    /** Waits for the batch that is being applied. */
+    @Override
+    public void close() {
+        executor.close();
+        publisherCatalog.close();
+        if (reader != null) {
+            reader.getStream().close();
         }
-        return changes;
     }
 }

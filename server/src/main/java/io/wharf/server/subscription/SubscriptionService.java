@@ -36,7 +36,7 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
     private static final Logger LOG = LoggerFactory.getLogger(SubscriptionService.class);
     private static final long CHECK_INTERVAL_MILLIS = 200;
 
-    private record WorkerKey(String databaseName, SubscriptionStore.Entry entry) {}
+    private record WorkerKey(String databaseId, String databaseName, SubscriptionStore.Entry entry) {}
 
     /** The subscriptions of a database when the table of their definitions had {@code changeCount}. */
     private record Definitions(long changeCount, List<WorkerKey> keys) {}
@@ -70,8 +70,8 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
             String userName,
             Cancellation cancellation,
             Consumer<String> notices) {
-        try (LocalSession session = openSession(databaseName)) {
-            new SubscriptionCommands(command, session, clusterId).executeCommand(userName, notices);
+        try (LocalSession session = openSession(databaseName, userName)) {
+            new SubscriptionCommands(command, session, clusterId, cancellation).executeCommand(userName, notices);
         } catch (SQLException error) {
             throw SubscriptionCommands.translateError(error);
         }
@@ -84,7 +84,7 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
         if (SubscriptionStore.findDefinitionTable(schema).isEmpty()) {
             return rows;
         }
-        try (LocalSession session = openSession(databaseName)) {
+        try (LocalSession session = openSession(databaseName, "")) {
             SubscriptionStore store = new SubscriptionStore(session);
             for (SubscriptionStore.Entry entry : store.listEntries()) {
                 store.findProgress(entry.id())
@@ -116,11 +116,13 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 .toList();
     }
 
-    private LocalSession openSession(String databaseName) {
+    /** Logs in as {@code preferredName} if that is a superuser, and otherwise as any. Nothing that the session creates belongs to it. */
+    private LocalSession openSession(String databaseName, String preferredName) {
         String userName = catalog.readAccessPolicy().roles().values().stream()
                 .filter(role -> role.superuser() && role.canLogin())
                 .map(Role::name)
-                .min(Comparator.naturalOrder())
+                .min(Comparator.comparing((String name) -> !name.equals(preferredName))
+                        .thenComparing(Comparator.naturalOrder()))
                 .orElseThrow();
         return new LocalSession(engine, userName, databaseName);
     }
@@ -143,8 +145,21 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 worker.stopWorker();
             }
         });
-        keys.forEach(key -> workers.computeIfAbsent(
-                key, _ -> new SubscriptionWorker(key.entry(), () -> openSession(key.databaseName()))));
+        keys.forEach(key -> workers.computeIfAbsent(key, this::startWorker));
+    }
+
+    /** Each revision is a task of its own, so ALTER SUBSCRIPTION ends a suspension. */
+    private SubscriptionWorker startWorker(WorkerKey key) {
+        SubscriptionStore.Entry entry = key.entry();
+        return new SubscriptionWorker(
+                entry,
+                () -> openSession(key.databaseName(), entry.definition().ownerName()),
+                task -> commits.getTaskAttempts()
+                        .runTask(
+                                "%s/subscription-%d-%d".formatted(key.databaseId(), entry.id(), entry.revision()),
+                                "subscription %s in database %s"
+                                        .formatted(entry.definition().name(), key.databaseName()),
+                                task));
     }
 
     private @Nullable Definitions refreshDefinitions(String databaseId, @Nullable Definitions known) {
@@ -158,14 +173,16 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
         } else if (known != null && known.changeCount() == changeCount) {
             return known;
         }
-        try (LocalSession session = openSession(database.name())) {
+        try (LocalSession session = openSession(database.name(), "")) {
+            SubscriptionStore store = new SubscriptionStore(session);
+            store.upgradeTables();
             return new Definitions(
                     changeCount,
-                    new SubscriptionStore(session)
-                            .listEntries().stream()
-                                    .filter(entry -> entry.definition().runsIn(clusterId))
-                                    .map(entry -> new WorkerKey(database.name(), entry))
-                                    .toList());
+                    store.listEntries().stream()
+                            .filter(entry -> entry.definition().runsIn(clusterId)
+                                    && !entry.definition().hasUnresolvedTable())
+                            .map(entry -> new WorkerKey(databaseId, database.name(), entry))
+                            .toList());
         }
     }
 

@@ -2,7 +2,9 @@ package io.wharf.server.subscription;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -24,6 +26,9 @@ record SubscriptionStore(LocalSession session) {
             .setVisibility(PropertyAccessor.GETTER, JsonAutoDetect.Visibility.NONE)
             .setVisibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY);
 
+    private static final String ID_OPTION_PREFIX = "local_id/";
+    private static final int HISTORY_INDEX = 8;
+
     /** {@code revision} changes with each change of the definition. */
     record Entry(long id, long revision, Subscription definition) {}
 
@@ -34,7 +39,8 @@ record SubscriptionStore(LocalSession session) {
             long applyMicros,
             String lastError,
             long applyErrorCount,
-            long copyErrorCount) {}
+            long copyErrorCount,
+            @Nullable StreamHistory history) {}
 
     static Optional<RelationDefinition> findDefinitionTable(SchemaCatalog catalog) {
         return catalog.findRelation(SystemCatalog.STATE_SCHEMA, "subscriptions");
@@ -48,6 +54,23 @@ record SubscriptionStore(LocalSession session) {
                 true);
     }
 
+    /** Adds what earlier releases did not store, in a form that they ignore. */
+    void upgradeTables() {
+        if (session.peekCatalog().findRelation(SystemCatalog.STATE_SCHEMA, "subscription_progress").stream()
+                .anyMatch(table -> table.columns().size() == HISTORY_INDEX)) {
+            session.executeSql("ALTER TABLE pg_wharf.subscription_progress ADD COLUMN IF NOT EXISTS history text");
+        }
+        for (Entry entry : listEntries()) {
+            Subscription definition = entry.definition();
+            if (definition.hasUnresolvedTable()) {
+                commitDefinition(
+                        entry,
+                        definition.withTables(
+                                TableMapping.resolveLocalIds(definition.tables(), session.peekCatalog())));
+            }
+        }
+    }
+
     void createTables() {
         session.executeSql("CREATE SCHEMA IF NOT EXISTS pg_wharf");
         session.executeSql(
@@ -55,7 +78,7 @@ record SubscriptionStore(LocalSession session) {
         session.executeSql("""
                 CREATE TABLE IF NOT EXISTS pg_wharf.subscription_progress (
                     id bigint PRIMARY KEY, revision bigint, position bigint, source_micros bigint, apply_micros bigint,
-                    last_error text, apply_error_count bigint, copy_error_count bigint)""");
+                    last_error text, apply_error_count bigint, copy_error_count bigint, history text)""");
     }
 
     List<Entry> listEntries() {
@@ -72,7 +95,10 @@ record SubscriptionStore(LocalSession session) {
                         getLong(row, 4),
                         String.valueOf(row.get(5)),
                         getLong(row, 6),
-                        getLong(row, 7)))
+                        getLong(row, 7),
+                        row.size() > HISTORY_INDEX && row.get(HISTORY_INDEX) instanceof String json
+                                ? MAPPER.convertValue(JsonText.parseJson(json), StreamHistory.class)
+                                : null))
                 .findAny();
     }
 
@@ -105,17 +131,31 @@ record SubscriptionStore(LocalSession session) {
         return new Entry(entry.id(), entry.revision() + 1, definition);
     }
 
+    /** Replaces the definition in a transaction of its own. */
+    void commitDefinition(Entry entry, Subscription definition) {
+        session.executeSql("BEGIN");
+        replaceDefinition(entry, definition);
+        session.executeSql("COMMIT");
+    }
+
     void removeSubscription(long id) {
         session.executeSql("DELETE FROM pg_wharf.subscription_progress WHERE id = $1", id);
         session.executeSql("DELETE FROM pg_wharf.subscriptions WHERE id = $1", id);
     }
 
     /** A compare-and-swap, so that of two workers that apply the same transactions, only one commits. */
-    void advancePosition(Entry entry, long oldPosition, long newPosition, long sourceMicros) {
+    void advancePosition(Entry entry, long oldPosition, StreamHistory history, long sourceMicros, boolean clearsError) {
         requireRow(session.executeSql(
                 """
-                UPDATE pg_wharf.subscription_progress SET position = $4, source_micros = $5, apply_micros = $6, last_error = ''
-                WHERE id = $1 AND revision = $2 AND position = $3 RETURNING id""", entry.id(), entry.revision(), oldPosition, newPosition, sourceMicros, readClockMicros()));
+                UPDATE pg_wharf.subscription_progress SET position = $4, source_micros = $5, apply_micros = $6, history = $7%s
+                WHERE id = $1 AND revision = $2 AND position = $3 RETURNING id""".formatted(clearsError ? ", last_error = ''" : ""),
+                entry.id(),
+                entry.revision(),
+                oldPosition,
+                history.position(),
+                sourceMicros,
+                readClockMicros(),
+                MAPPER.valueToTree(history).toString()));
     }
 
     void recordError(Entry entry, String message) {
@@ -136,15 +176,36 @@ record SubscriptionStore(LocalSession session) {
         }
     }
 
-    private static long getLong(List<@Nullable Object> row, int index) {
+    static long getLong(List<@Nullable Object> row, int index) {
         return (Long) Objects.requireNonNull(row.get(index));
     }
 
+    /** Earlier releases refuse an unknown field but preserve an unknown option, so the local ids are stored as options. */
     private static String encodeDefinition(Subscription definition) {
-        return MAPPER.valueToTree(definition).toString();
+        ObjectNode json = MAPPER.valueToTree(definition);
+        for (JsonNode table : json.withArrayProperty("tables")) {
+            json.withObjectProperty("options")
+                    .put(
+                            formatIdOption(table),
+                            ((ObjectNode) table).remove("localId").asText());
+        }
+        return json.toString();
     }
 
-    private static Subscription decodeDefinition(String json) {
-        return MAPPER.convertValue(JsonText.parseJson(json), Subscription.class);
+    private static Subscription decodeDefinition(String text) {
+        ObjectNode json = (ObjectNode) JsonText.parseJson(text);
+        ObjectNode options = json.withObjectProperty("options");
+        for (JsonNode table : json.withArrayProperty("tables")) {
+            ((ObjectNode) table)
+                    .put("localId", options.path(formatIdOption(table)).asLong(Subscription.UNRESOLVED_ID));
+        }
+        options.properties().removeIf(option -> option.getKey().startsWith(ID_OPTION_PREFIX));
+        return MAPPER.convertValue(json, Subscription.class);
+    }
+
+    /** The option no longer applies once an earlier release has copied or replaced the table. */
+    private static String formatIdOption(JsonNode table) {
+        return ID_OPTION_PREFIX + table.path("publisherOid").asText() + "/"
+                + table.path("copyPosition").asText();
     }
 }

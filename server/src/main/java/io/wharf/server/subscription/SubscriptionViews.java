@@ -11,6 +11,9 @@ import java.util.Map;
 
 /** The rows that the system tables have for one subscription. */
 record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progress progress, boolean showsSecrets) {
+    /** A subscription that keeps up commits at least every 10 s. */
+    private static final long MAX_COMMIT_INTERVAL_MICROS = 12_000_000;
+
     /** Returns the columns of all system tables that have one row for a subscription. */
     Map<String, Object> describeSubscription(Database database, String clusterId) {
         Subscription subscription = entry.definition();
@@ -31,6 +34,7 @@ record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progre
                 subscription.hasOption("disable_on_error"),
                 "subpublications",
                 subscription.publicationNames()));
+        row.put("subsynccommit", "off");
         row.putAll(describeProgress());
         if (showsSecrets) {
             row.put("subconninfo", subscription.connection());
@@ -44,8 +48,9 @@ record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progre
     List<Map<String, Object>> describeTables(SchemaCatalog catalog) {
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         List<Map<String, Object>> rows = new ArrayList<>();
-        for (Subscription.Table table : entry.definition().tables()) {
-            catalog.findRelation(table.name().schemaName(), table.name().name()).ifPresent(relation -> {
+        for (Subscription.Table table :
+                TableMapping.resolveLocalIds(entry.definition().tables(), catalog)) {
+            catalog.findRelation(table.localId()).ifPresent(relation -> {
                 rows.add(new HashMap<>(Map.of(
                         "srsubid",
                         getOid(),
@@ -76,7 +81,10 @@ record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progre
                 progress.applyErrorCount(),
                 "sync_error_count",
                 progress.copyErrorCount()));
-        if (progress.applyMicros() > 0) {
+        if (progress.applyMicros() > 0 && progress.sourceMicros() > 0) {
+            long nowMicros = SubscriptionStore.readClockMicros();
+            boolean isStalled =
+                    !progress.lastError().isEmpty() || nowMicros - progress.applyMicros() > MAX_COMMIT_INTERVAL_MICROS;
             row.putAll(Map.of(
                     "last_msg_send_time",
                     progress.sourceMicros(),
@@ -85,7 +93,10 @@ record SubscriptionViews(SubscriptionStore.Entry entry, SubscriptionStore.Progre
                     "latest_end_time",
                     progress.applyMicros(),
                     "apply_lag",
-                    new Interval(0, 0, Math.max(0, progress.applyMicros() - progress.sourceMicros()))));
+                    new Interval(
+                            0,
+                            0,
+                            Math.max(0, (isStalled ? nowMicros : progress.applyMicros()) - progress.sourceMicros()))));
         }
         if (!progress.lastError().isEmpty()) {
             row.put("last_error", showsSecrets ? progress.lastError() : "<insufficient privilege>");

@@ -1,43 +1,54 @@
 package io.wharf.server.subscription;
 
-import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.TableDefinition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces consecutive changes of one table to their net effect, which a few statements apply. */
 final class TableChanges {
+    private record Update(List<@Nullable String> oldRow, List<@Nullable String> newRow) {}
+
     private final LocalSession session;
+    private final PublisherCatalog publisher;
     private final ChangeDecoder.Relation relation;
+    private final TableDefinition local;
     /** Empty if rows are identified by all their values. */
     private final List<Integer> keyIndexes;
 
     private final List<List<@Nullable String>> deletedRows = new ArrayList<>();
-    private final Map<List<@Nullable String>, List<@Nullable String>> updatedRows = new LinkedHashMap<>();
-    private final Map<List<@Nullable String>, List<@Nullable String>> insertedRows = new LinkedHashMap<>();
-    /** Without a key: the change in the number of copies of each row. */
-    private final Map<List<@Nullable String>, Integer> countDeltas = new LinkedHashMap<>();
+    /** By the new key. An updated row keeps its unsent values and its local columns, so it cannot be deleted and inserted. */
+    private final Map<List<@Nullable String>, Update> updatedRows = new LinkedHashMap<>();
 
-    TableChanges(LocalSession session, ChangeDecoder.Relation relation) {
+    private final Map<List<@Nullable String>, List<@Nullable String>> insertedRows = new LinkedHashMap<>();
+    private final KeylessChanges keylessChanges = new KeylessChanges();
+    /** Whether an update has come without its old row, although the publisher's table has no key. Its partitions then have keys. */
+    private boolean assumesUnchangedKeys;
+
+    private @Nullable TargetTable target;
+
+    TableChanges(
+            LocalSession session, PublisherCatalog publisher, ChangeDecoder.Relation relation, TableDefinition local) {
         this.session = session;
+        this.publisher = publisher;
         this.relation = relation;
-        this.keyIndexes = relation.keyIndexes().isEmpty() ? findLocalKey(session, relation) : relation.keyIndexes();
+        this.local = local;
+        this.keyIndexes = relation.keyIndexes().isEmpty()
+                ? findLocalKey(session.peekCatalog().getStorageTable(local), relation)
+                : relation.keyIndexes();
     }
 
-    private static List<Integer> findLocalKey(LocalSession session, ChangeDecoder.Relation relation) {
-        session.assumeOwner(relation.name());
-        List<Integer> indexes = session.executeSql("""
-                SELECT attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-                WHERE contype = 'p' AND conrelid = $1::text::regclass""", relation.name().formatSql()).stream()
-                .map(row -> relation.columnNames().indexOf(String.valueOf(row.getFirst())))
+    private static List<Integer> findLocalKey(TableDefinition table, ChangeDecoder.Relation relation) {
+        List<Integer> indexes = table.primaryKey().stream()
+                .map(index -> relation.columnNames()
+                        .indexOf(table.columns().get(index).name()))
                 .toList();
         return indexes.contains(-1) ? List.of() : indexes;
     }
@@ -46,26 +57,90 @@ final class TableChanges {
         return relation;
     }
 
-    void addChange(@Nullable List<@Nullable String> oldRow, @Nullable List<@Nullable String> sentRow) {
-        List<@Nullable String> newRow = oldRow == null || sentRow == null ? sentRow : fillUnchanged(sentRow, oldRow);
+    void addChange(ChangeDecoder.RowChange change) {
+        List<@Nullable String> oldRow = change.oldRow();
+        List<@Nullable String> sentRow = change.newRow();
+        if (oldRow == null) {
+            List<@Nullable String> row = fetchUnchanged(Objects.requireNonNull(sentRow));
+            if (keyIndexes.isEmpty()) {
+                keylessChanges.addChange(null, row);
+            } else {
+                addInsert(row);
+            }
+            return;
+        }
+        List<@Nullable String> newRow = sentRow == null ? null : fillUnchanged(sentRow, oldRow);
         if (keyIndexes.isEmpty()) {
-            Optional.ofNullable(oldRow).ifPresent(row -> countDeltas.merge(row, -1, Integer::sum));
-            Optional.ofNullable(newRow).ifPresent(row -> countDeltas.merge(row, 1, Integer::sum));
-        } else if (oldRow == null) {
-            addInsert(Objects.requireNonNull(newRow));
+            if (change.omitsOldRow()) {
+                throw createIdentityError();
+            }
+            keylessChanges.addChange(oldRow, newRow);
         } else {
+            rejectPartialRow(selectKey(oldRow));
+            assumesUnchangedKeys |=
+                    change.omitsOldRow() && relation.keyIndexes().isEmpty();
             replaceRow(oldRow, newRow);
         }
     }
 
+    /** The old row of a partition has only the partition's own replica identity, and NULL for the other columns. */
+    private void rejectPartialRow(List<@Nullable String> values) {
+        if (values.stream().anyMatch(Objects::isNull) && publisher.isPartitioned(relation.oid())) {
+            throw createIdentityError();
+        }
+    }
+
+    private WharfException createIdentityError() {
+        return new WharfException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "cannot identify a changed row of %s, because the publisher sends only the replica identity of its partition"
+                                .formatted(relation.name().formatSql()))
+                .withHint(
+                        "Give the table in Wharf the primary key of the partitions, or use REPLICA IDENTITY FULL on them and copy the table again.");
+    }
+
+    /** An update that moves a row into a row filter arrives as an insert, but without the large values that it has not changed. */
+    private List<@Nullable String> fetchUnchanged(List<@Nullable String> sentRow) {
+        if (!sentRow.contains(ChangeDecoder.UNCHANGED)) {
+            return sentRow;
+        }
+        // The size of a batch does not include fetched values, so at most one row has them.
+        applyChanges();
+        List<@Nullable String> row = new ArrayList<>(sentRow);
+        long sizeBytes = 0;
+        for (int index = 0; index < row.size(); index++) {
+            if (ChangeDecoder.UNCHANGED.equals(row.get(index))) {
+                String columnName = relation.columnNames().get(index);
+                String value = publisher
+                        .fetchValue(relation, sentRow, index)
+                        .orElseThrow(() -> new WharfException(
+                                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                        "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value"
+                                                .formatted(relation.name().formatSql(), columnName))
+                                .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again."));
+                sizeBytes += value.length();
+                if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
+                    throw MessageInput.createSizeError(relation.name(), Math.toIntExact(sizeBytes));
+                }
+                row.set(index, value);
+            }
+        }
+        return row;
+    }
+
     private void addInsert(List<@Nullable String> row) {
+        insertedRows.put(selectUnusedKey(row), row);
+    }
+
+    private List<@Nullable String> selectUnusedKey(List<@Nullable String> row) {
         List<@Nullable String> key = selectKey(row);
-        if (insertedRows.put(key, row) != null || updatedRows.containsKey(key)) {
+        if (insertedRows.containsKey(key) || updatedRows.containsKey(key)) {
             throw new WharfException(
                     SqlState.UNIQUE_VIOLATION,
                     "the publisher has two rows of %s with the key %s"
                             .formatted(relation.name().formatSql(), key));
         }
+        return key;
     }
 
     private void replaceRow(List<@Nullable String> oldRow, @Nullable List<@Nullable String> newRow) {
@@ -75,33 +150,61 @@ final class TableChanges {
             if (newRow != null) {
                 addInsert(fillUnchanged(newRow, insertedRow));
             }
-        } else if (newRow == null) {
-            updatedRows.remove(key);
-            deletedRows.add(oldRow);
-        } else if (key.equals(selectKey(newRow))) {
-            updatedRows.merge(key, newRow, (earlierRow, laterRow) -> fillUnchanged(laterRow, earlierRow));
+            return;
+        }
+        Update earlier = updatedRows.remove(key);
+        List<@Nullable String> storedRow = earlier == null ? oldRow : earlier.oldRow();
+        if (newRow == null) {
+            deletedRows.add(storedRow);
         } else {
-            // The row keeps its unsent values and its local columns, so it cannot be deleted and inserted.
-            applyChanges();
-            new TargetTable(session, relation).updateRows(keyIndexes, List.of(oldRow), List.of(newRow));
+            updatedRows.put(
+                    selectUnusedKey(newRow),
+                    new Update(storedRow, earlier == null ? newRow : fillUnchanged(newRow, earlier.newRow())));
         }
     }
 
     void applyChanges() {
-        if (deletedRows.isEmpty() && updatedRows.isEmpty() && insertedRows.isEmpty() && countDeltas.isEmpty()) {
+        List<KeylessChanges.Change> changes = keylessChanges.takeChanges();
+        if (deletedRows.isEmpty() && updatedRows.isEmpty() && insertedRows.isEmpty() && changes.isEmpty()) {
             return;
         }
-        TargetTable table = new TargetTable(session, relation);
+        TargetTable table = openTable();
         List<List<@Nullable String>> newRows = new ArrayList<>(insertedRows.values());
-        countDeltas.forEach((row, delta) -> newRows.addAll(Collections.nCopies(Math.max(delta, 0), row)));
-        table.deleteCopies(Maps.transformValues(Maps.filterValues(countDeltas, delta -> delta < 0), delta -> -delta));
+        changes.stream()
+                .filter(change -> change.oldRow() == null)
+                .forEach(change -> newRows.add(Objects.requireNonNull(change.newRow())));
+        new KeylessTable(table)
+                .applyChanges(
+                        changes.stream()
+                                .filter(change -> change.oldRow() != null)
+                                .toList(),
+                        this::rejectPartialRow);
+        List<List<@Nullable String>> oldRows =
+                updatedRows.values().stream().map(Update::oldRow).toList();
+        boolean changesKeys = updatedRows.entrySet().stream()
+                .anyMatch(update ->
+                        !update.getKey().equals(selectKey(update.getValue().oldRow())));
+        // A missing row may have had another key.
+        if (assumesUnchangedKeys && Longs.contains(table.countRows(keyIndexes, oldRows), 0)) {
+            throw createIdentityError();
+        }
         table.deleteRows(keyIndexes, deletedRows);
-        table.updateRows(keyIndexes, null, List.copyOf(updatedRows.values()));
-        table.insertRows(newRows);
+        table.updateRows(
+                keyIndexes,
+                changesKeys ? oldRows : null,
+                updatedRows.values().stream().map(Update::newRow).toList());
+        table.insertRows(newRows.iterator());
         deletedRows.clear();
         updatedRows.clear();
         insertedRows.clear();
-        countDeltas.clear();
+    }
+
+    private TargetTable openTable() {
+        session.assumeOwner(local);
+        if (target == null) {
+            target = new TargetTable(session, local, relation.columnNames());
+        }
+        return target;
     }
 
     private List<@Nullable String> selectKey(List<@Nullable String> row) {

@@ -1,10 +1,15 @@
 package io.wharf.server.subscription;
 
+import io.wharf.data.RelationDefinition;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** The name of a table, which is the same in the publisher and in Wharf. */
 record TableName(String schemaName, String name) {
+    static TableName of(RelationDefinition relation) {
+        return new TableName(relation.schemaName(), relation.name());
+    }
+
     static String quoteName(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
     }

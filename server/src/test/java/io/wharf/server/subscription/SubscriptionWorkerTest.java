@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +28,16 @@ class SubscriptionWorkerTest {
         Logger logger = (Logger) LoggerFactory.getLogger(SubscriptionWorker.class);
         logger.addAppender(appender);
         Subscription definition = new Subscription("orders", "admin", "", List.of(), "", Map.of(), List.of());
-        SubscriptionWorker worker = new SubscriptionWorker(new SubscriptionStore.Entry(1, 1, definition), () -> {
-            throw new StoreUnavailableException("no quorum", null);
-        });
+        SubscriptionWorker worker = new SubscriptionWorker(
+                new SubscriptionStore.Entry(1, 1, definition),
+                () -> {
+                    throw new StoreUnavailableException("no quorum", null);
+                },
+                Supplier::get);
         try {
             assertThat(firstMessage.get(1, TimeUnit.MINUTES))
-                    .isEqualTo("subscription orders failed with 57P03: storage is unavailable: no quorum");
+                    .isEqualTo(
+                            "subscription orders failed with 57P03: storage is unavailable: no quorum; Retry when a majority of the storage nodes is up.");
         } finally {
             worker.stopWorker();
             logger.detachAppender(appender);

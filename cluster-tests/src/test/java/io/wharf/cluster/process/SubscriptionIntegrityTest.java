@@ -1,0 +1,453 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subscribed table equals the publisher's, or the subscription stops with a remedy that works. */
+class SubscriptionIntegrityTest extends SubscriptionTestBase {
+    private int markerCount;
+
+    @AfterEach
+    void disableSubscription() throws SQLException {
+        if (!readRows(target, "TABLE pg_subscription").isEmpty()) {
+            alterSubscription("DISABLE");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE orders ALTER id TYPE bigint",
+                "ALTER TABLE parts ALTER note TYPE varchar(9)",
+                "DROP TABLE part_2"
+            })
+    void copiesATableThatIsRewrittenAfterTheSnapshot(String rewriteSql) throws Exception {
+        executeOnBoth("CREATE TABLE archive (id int); CREATE TABLE orders (id int)");
+        executeOnTarget("CREATE TABLE parts (id int, note text)");
+        executeOnSource("""
+                CREATE TABLE parts (id int, note text) PARTITION BY LIST (id); CREATE TABLE part_1 PARTITION OF parts DEFAULT;
+                CREATE TABLE part_2 PARTITION OF parts FOR VALUES IN (2); INSERT INTO orders VALUES (1); INSERT INTO parts VALUES (1), (2)""");
+        createSubscription("TABLE archive, orders, parts WITH (publish_via_partition_root)", "enabled = false");
+        try (Connection blocker = postgres.connect(databaseName)) {
+            // A lock that blocks the copy has a transaction id, so it must be taken after the snapshot has stopped
+            // waiting for those.
+            TestCluster.executeSql(blocker, "BEGIN; SELECT pg_current_xact_id()");
+            alterSubscription("ENABLE");
+            awaitSourceRow("SELECT FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'");
+            try (Connection second = postgres.connect(databaseName)) {
+                // The snapshot waits for two generations of transactions, and not for the third.
+                TestCluster.executeSql(second, "BEGIN");
+                String id = readRows(second, "SELECT pg_current_xact_id()::xid").getFirst();
+                TestCluster.executeSql(blocker, "COMMIT");
+                awaitSourceRow("SELECT FROM pg_locks WHERE NOT granted AND transactionid = '%s'".formatted(id));
+                TestCluster.executeSql(blocker, "BEGIN; LOCK archive");
+                TestCluster.executeSql(second, "COMMIT");
+            }
+            awaitSourceRow("SELECT FROM pg_locks WHERE NOT granted AND relation = 'archive'::regclass");
+            executeOnSource(rewriteSql);
+            TestCluster.executeSql(blocker, "COMMIT");
+        }
+        awaitSameRows("SELECT id::int FROM orders UNION ALL SELECT id FROM parts");
+    }
+
+    @Test
+    void copiesOnlyOnceTheSlotExists() throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int)");
+        createSubscription("TABLE orders", "create_slot = false");
+        awaitError("does not exist");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        executeOnSource("SELECT pg_create_logical_replication_slot(current_database(), 'pgoutput')");
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
+    void stopsAtChangesThatItCannotIdentify() throws Exception {
+        executeOnTarget("CREATE TABLE orders (id int, month int, note text)");
+        executeOnSource("""
+                CREATE TABLE orders (id int, month int, note text) PARTITION BY LIST (month);
+                CREATE TABLE first PARTITION OF orders (PRIMARY KEY (id)) DEFAULT; INSERT INTO orders VALUES (1, 1), (2, 1), (3, 1)""");
+        createSubscription("TABLE orders WITH (publish_via_partition_root)");
+        awaitSameRows("TABLE orders");
+        for (String sql : List.of(
+                "DELETE FROM orders WHERE id = 2", "UPDATE orders SET note = 'a'", "UPDATE orders SET id = -id")) {
+            executeOnSource(sql);
+            awaitError("cannot identify");
+            executeOnTarget("ALTER TABLE orders ADD PRIMARY KEY (id)");
+            awaitSameRows("TABLE orders");
+            executeOnTarget("ALTER TABLE orders DROP CONSTRAINT orders_pkey");
+        }
+    }
+
+    @Test
+    void followsRenamesAndCopiesReplacedTablesAgain() throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE markers (id int)");
+        executeOnSource("INSERT INTO orders VALUES (0)");
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        Random random = new Random(1);
+        String name = "orders";
+        for (int step = 0; step < 7; step++) {
+            boolean isDisabled = random.nextBoolean();
+            alterSubscription(isDisabled ? "DISABLE" : "ENABLE");
+            executeOnSource("INSERT INTO %s VALUES (%d)".formatted(name, step));
+            int kind = step < 4 ? step : random.nextInt(4);
+            switch (kind) {
+                case 0 -> {
+                    executeOnBoth("ALTER TABLE %s RENAME TO t%d".formatted(name, step));
+                    name = "t" + step;
+                }
+                case 1 -> executeOnTarget("DROP TABLE %1$s; CREATE TABLE %1$s (id int)".formatted(name));
+                case 2 -> executeOnSource("DROP TABLE %1$s; CREATE TABLE %1$s (id int)".formatted(name));
+                default ->
+                    executeOnSource(
+                            "CREATE TABLE rebuilt AS SELECT -1 id; DROP TABLE %1$s; ALTER TABLE rebuilt RENAME TO %1$s"
+                                    .formatted(name));
+            }
+            executeOnSource("INSERT INTO %s VALUES (100)".formatted(name));
+            alterSubscription("ENABLE");
+            if (kind != 0) {
+                awaitError("REFRESH PUBLICATION");
+            }
+            if (kind >= 2) {
+                assertThatThrownBy(() -> alterSubscription("REFRESH PUBLICATION"))
+                        .hasMessageContaining("is not empty");
+                executeOnTarget("TRUNCATE " + name);
+            }
+            alterSubscription("REFRESH PUBLICATION");
+            awaitMarker();
+            assertThat(readRows(target, "TABLE " + name)).isEqualTo(readRows(source, "TABLE " + name));
+        }
+    }
+
+    @Test
+    void reportsAReplacedTableThatGetsNoChange() throws Exception {
+        subscribeToOrders("id int");
+        executeOnSource("CREATE TABLE rebuilt AS SELECT 1 id; DROP TABLE orders; ALTER TABLE rebuilt RENAME TO orders");
+        awaitError("was replaced");
+    }
+
+    @Test
+    void keepsTheLocalColumnsOfRowsWithoutAKey() throws Exception {
+        executeOnSource("CREATE TABLE orders (id int, amount numeric); ALTER TABLE orders REPLICA IDENTITY FULL");
+        executeOnTarget(
+                "CREATE TABLE orders (number bigint GENERATED ALWAYS AS IDENTITY, id int, amount numeric, note json)");
+        executeOnBoth("CREATE TABLE markers (id int)");
+        executeOnSource("INSERT INTO orders SELECT i % 7, nullif(i % 2, 0) FROM generate_series(1, 60) i");
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        executeOnTarget("UPDATE orders SET note = '{\"k\": 1}'");
+        List<String> localValues = readRows(target, "SELECT number, note FROM orders");
+        Random random = new Random(1);
+        for (int round = 0; round < 20; round++) {
+            for (int count = random.nextInt(8); count >= 0; count--) {
+                executeOnSource("UPDATE orders SET %s WHERE ctid IN (SELECT ctid FROM orders WHERE id = %d LIMIT %d)"
+                        .formatted(
+                                List.of("id = (id + 1) % 7", "amount = 1.0", "amount = NULL")
+                                        .get(random.nextInt(3)),
+                                random.nextInt(7),
+                                random.nextInt(9)));
+            }
+            awaitMarker();
+            assertThat(readRows(target, "SELECT id, amount FROM orders")).isEqualTo(readRows(source, "TABLE orders"));
+            assertThat(readRows(target, "SELECT number, note FROM orders")).isEqualTo(localValues);
+        }
+        executeOnTarget("DELETE FROM orders");
+        executeOnSource("UPDATE orders SET amount = 5");
+        awaitMarker();
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+    }
+
+    @Test
+    void keepsTheLocalColumnsOfRowsThatSwapTheirKeys() throws Exception {
+        subscribeToOrders("id int PRIMARY KEY, code int UNIQUE");
+        executeOnSource("INSERT INTO orders VALUES (1, 1), (2, 2), (3, 3), (4, 4)");
+        awaitMarker();
+        executeOnTarget("ALTER TABLE orders ADD first_id int; UPDATE orders SET first_id = id");
+        executeOnSource("""
+                UPDATE orders SET id = 0, code = 0 WHERE id = 1; UPDATE orders SET id = 1 WHERE id = 2; UPDATE orders SET id = 2 WHERE id = 0;
+                UPDATE orders SET code = 1 WHERE id = 3; UPDATE orders SET id = 5 WHERE id = 4; INSERT INTO orders VALUES (4, 3);
+                DELETE FROM orders WHERE id = 5""");
+        awaitMarker();
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1|2|2", "2|0|1", "3|1|3", "4|3|null");
+    }
+
+    @Test
+    void deletesOneOfManyEqualRows() throws Exception {
+        executeOnBoth("CREATE TABLE orders (note text)");
+        executeOnSource(
+                "ALTER TABLE orders REPLICA IDENTITY FULL; INSERT INTO orders SELECT repeat('x', 1000) FROM generate_series(1, 150000)");
+        createSubscription("TABLE orders");
+        awaitSameRows("SELECT count(*) FROM orders");
+        executeOnSource("DELETE FROM orders WHERE ctid = '(0,1)'");
+        awaitSameRows("SELECT count(*) FROM orders");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsIfThePublisherReturnsToABackup(boolean passesAppliedPosition) throws Exception {
+        subscribeToOrders("id int");
+        restartPublisher("cp -a data backup");
+        executeOnSource(
+                "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000)); INSERT INTO orders VALUES (1)");
+        awaitSameRows("TABLE orders");
+        alterSubscription("DISABLE");
+        restartPublisher("rm -r data && mv backup data");
+        executeOnSource("INSERT INTO orders VALUES (2)");
+        if (!passesAppliedPosition) {
+            alterSubscription("ENABLE");
+            awaitError("has returned");
+        }
+        executeOnSource(
+                "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 5000000)); INSERT INTO orders VALUES (3)");
+        String countQuery = "SELECT apply_error_count FROM pg_stat_subscription_stats";
+        long errorCount = TestCluster.queryLong(target, countQuery);
+        alterSubscription("ENABLE");
+        await().atMost(TIMEOUT).until(() -> TestCluster.queryLong(target, countQuery) > errorCount + 2);
+        awaitError("has returned");
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1");
+    }
+
+    @Test
+    void continuesAfterACrashOfThePublisher() throws Exception {
+        subscribeToOrders("id int");
+        for (int round = 0; round < 3; round++) {
+            executeOnSource("INSERT INTO orders VALUES (1)");
+            awaitSameRows("TABLE orders");
+            restartPublisher("true");
+        }
+        executeOnSource("INSERT INTO orders VALUES (2)");
+        awaitSameRows("TABLE orders");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"repeat('x', 40 << 20)::bytea, NULL", "NULL, array_fill('a'::text, ARRAY[2000000])"})
+    void refusesARowThatExceedsTheHeap(String values) throws Exception {
+        String columns = "content bytea, tags text[]";
+        subscribeToOrders(columns);
+        executeOnSource("INSERT INTO orders VALUES (%s)".formatted(values));
+        awaitError("54000");
+        executeOnTarget("DROP TABLE orders; CREATE TABLE orders (%s)".formatted(columns));
+        alterSubscription("REFRESH PUBLICATION");
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        TestCluster.queryLong(target, "SELECT sync_error_count FROM pg_stat_subscription_stats") > 0);
+        awaitError("54000");
+        executeOnSource("TRUNCATE orders; INSERT INTO orders VALUES (repeat('x', 2 << 20)::bytea)");
+        awaitMarker();
+        awaitSameRows("SELECT md5(content) FROM orders");
+    }
+
+    @Test
+    void writesOnlyToTheSubscribedTable() throws Exception {
+        subscribeToOrders("id int");
+        executeOnTarget("ALTER TABLE orders RENAME TO old_orders; CREATE TABLE orders (id int)");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        awaitError("orders");
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+        executeOnTarget("DROP TABLE orders; ALTER TABLE old_orders RENAME TO orders");
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
+    void upgradesTheStateOfAnEarlierRelease() throws Exception {
+        subscribeToOrders("id int");
+        alterSubscription("DISABLE");
+        executeOnTarget("""
+                ALTER TABLE pg_wharf.subscription_progress DROP COLUMN IF EXISTS history;
+                UPDATE pg_wharf.subscriptions SET definition = regexp_replace(definition, ',"local_id[^"]*":"[^"]*"', '', 'g')""");
+        await().atMost(TIMEOUT)
+                .until(() -> readRows(target, "SELECT definition FROM pg_wharf.subscriptions")
+                        .getFirst()
+                        .contains("local_id"));
+        executeOnTarget("ALTER TABLE orders RENAME TO old_orders; CREATE TABLE orders (id int)");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        alterSubscription("ENABLE");
+        awaitError("orders");
+        executeOnTarget("DROP TABLE orders; ALTER TABLE old_orders RENAME TO orders");
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
+    void writesAsTheCurrentOwnerOfTheTable() throws Exception {
+        executeOnBoth("""
+                CREATE TABLE orders (id int) PARTITION BY LIST (id); CREATE TABLE first PARTITION OF orders DEFAULT;
+                CREATE TABLE markers (id int)""");
+        executeOnTarget("ALTER TABLE orders ADD writer text DEFAULT current_user");
+        executeOnTarget("CREATE ROLE " + databaseName);
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        awaitMarker();
+        executeOnTarget("ALTER TABLE orders OWNER TO " + databaseName);
+        executeOnSource("INSERT INTO orders VALUES (2)");
+        awaitMarker();
+        assertThat(readRows(target, "SELECT writer FROM orders WHERE id = 2")).containsExactly(databaseName);
+    }
+
+    @Test
+    void keepsTheSettingsThatADefaultChanges() throws Exception {
+        subscribeToOrders("id int");
+        executeOnTarget("""
+                ALTER TABLE orders ADD path text; ALTER TABLE orders ALTER path SET DEFAULT set_config('search_path', 'public', false);
+                ALTER TABLE markers ADD path text; ALTER TABLE markers ALTER path SET DEFAULT current_setting('search_path')""");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        awaitSameRows("SELECT id FROM orders");
+        awaitMarker();
+        assertThat(readRows(target, "SELECT path FROM markers WHERE id = " + markerCount))
+                .containsExactly("pg_catalog");
+    }
+
+    @Test
+    void commitsTheTransactionsBeforeAFailingOne() throws Exception {
+        subscribeToOrders("id int PRIMARY KEY, note text");
+        alterSubscription("DISABLE");
+        alterSubscription("SET (disable_on_error)");
+        executeOnSource("INSERT INTO orders VALUES (1, 'a')");
+        executeOnSource("ALTER TABLE orders RENAME note TO remark");
+        executeOnSource("INSERT INTO orders VALUES (2, 'b')");
+        alterSubscription("ENABLE");
+        await().atMost(TIMEOUT)
+                .until(() -> readRows(target, "SELECT FROM pg_subscription WHERE subenabled")
+                        .isEmpty());
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1|a");
+        executeOnTarget("ALTER TABLE orders RENAME note TO remark");
+        alterSubscription("ENABLE");
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
+    void appliesARowThatEntersTheRowFilter() throws Exception {
+        executeOnBoth(
+                "CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY, tenant int, note text, PRIMARY KEY (id, tenant))");
+        executeOnSource(
+                "ALTER TABLE orders ALTER note SET STORAGE EXTERNAL; INSERT INTO orders (tenant, note) VALUES (1, repeat('x', 9000)), (2, 'a')");
+        createSubscription("TABLE orders WHERE (tenant > 1)");
+        awaitSameRows("SELECT * FROM orders WHERE tenant > 1");
+        executeOnSource("UPDATE orders SET tenant = tenant + 1");
+        awaitSameRows("SELECT id, tenant, md5(note) FROM orders");
+    }
+
+    @Test
+    void truncatesPartitionsAndReferencedTables() throws Exception {
+        executeOnBoth("""
+                CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE orders_1 PARTITION OF orders FOR VALUES IN (1);
+                CREATE TABLE orders_2 PARTITION OF orders DEFAULT; CREATE TABLE items (id int REFERENCES orders);
+                CREATE TABLE payments (id int) PARTITION BY LIST (id); CREATE TABLE payments_1 PARTITION OF payments FOR VALUES IN (1);
+                CREATE TABLE payments_2 PARTITION OF payments DEFAULT; CREATE TABLE markers (id int)""");
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        for (String tables : List.of("orders, items, payments", "orders_1, items, payments_2", "items")) {
+            executeOnSource("""
+                    INSERT INTO orders VALUES (1), (2) ON CONFLICT DO NOTHING; INSERT INTO payments VALUES (1), (2);
+                    INSERT INTO items SELECT 1 FROM generate_series(1, 100000); TRUNCATE\s""" + tables);
+            awaitMarker();
+            awaitSameRows("TABLE orders UNION ALL TABLE payments UNION ALL TABLE items");
+        }
+    }
+
+    @Test
+    void appliesTheBacklogOfAReplacedPublication() throws Exception {
+        subscribeToOrders("id int");
+        alterSubscription("DISABLE");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        executeOnSource("CREATE PUBLICATION later FOR TABLE orders, markers");
+        alterSubscription("SET PUBLICATION later");
+        alterSubscription("ENABLE");
+        awaitMarker();
+        awaitSameRows("TABLE orders");
+        executeOnSource("DROP PUBLICATION changes; INSERT INTO orders VALUES (2)");
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
+    void timesOutWhileThePublisherHasAnOpenTransaction() throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int)");
+        executeOnTarget("SET statement_timeout = '1s'");
+        try (Connection writer = postgres.connect(databaseName)) {
+            TestCluster.executeSql(
+                    writer, "SET idle_in_transaction_session_timeout = '30s'; BEGIN; INSERT INTO orders VALUES (1)");
+            assertThatThrownBy(() -> createSubscription("TABLE orders")).hasMessageContaining("statement timeout");
+        }
+        executeOnTarget("RESET statement_timeout");
+        awaitSourceRow(
+                "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database())");
+        assertThat(readRows(target, "TABLE pg_subscription")).isEmpty();
+    }
+
+    @Test
+    void showsAGrowingLagWhileItIsStopped() throws Exception {
+        subscribeToOrders("id int");
+        executeOnSource("ALTER TABLE orders ADD note text; INSERT INTO orders VALUES (1)");
+        await().atMost(TIMEOUT)
+                .until(() -> !readRows(
+                                target,
+                                "SELECT FROM pg_stat_subscription WHERE apply_lag > '2 s' AND last_error IS NOT NULL")
+                        .isEmpty());
+    }
+
+    @Test
+    void leavesTheSlotOfAnotherClusterAlone() throws Exception {
+        subscribeToOrders("id int");
+        String copyName = databaseName + "_copy";
+        cluster.executeSql(NODE_ID, "CREATE DATABASE " + copyName);
+        try (Connection copy = cluster.openConnection(NODE_ID, copyName)) {
+            // The copy has the state that a restore into another cluster leaves.
+            TestCluster.executeSql(
+                    copy,
+                    "CREATE SUBSCRIPTION %s CONNECTION '%s' PUBLICATION changes WITH (connect = false)"
+                            .formatted(databaseName, formatConnection()));
+            TestCluster.executeSql(copy, """
+                    UPDATE pg_wharf.subscriptions SET definition = replace(regexp_replace(definition, '"clusterId":"[^"]*"', '"clusterId":"other"'), '"enabled":"false"', '"enabled":"true"')""");
+            assertThatThrownBy(
+                            () -> TestCluster.executeSql(copy, "ALTER SUBSCRIPTION %s ENABLE".formatted(databaseName)))
+                    .hasMessageContaining("in use");
+            TestCluster.executeSql(copy, "ALTER SUBSCRIPTION %s SET (slot_name = NONE)".formatted(databaseName));
+            TestCluster.executeSql(copy, "DROP SUBSCRIPTION " + databaseName);
+        }
+        awaitMarker();
+    }
+
+    private void subscribeToOrders(String columns) throws SQLException {
+        executeOnBoth("CREATE TABLE orders (%s); CREATE TABLE markers (id int)".formatted(columns));
+        createSubscription("ALL TABLES");
+        // The second marker arrives through the stream.
+        awaitMarker();
+        awaitMarker();
+    }
+
+    /** Waits until all earlier transactions are applied. */
+    private void awaitMarker() throws SQLException {
+        executeOnSource("INSERT INTO markers VALUES (%d)".formatted(++markerCount));
+        awaitSameRows("SELECT id FROM markers");
+    }
+
+    private void awaitSourceRow(String query) {
+        await().atMost(TIMEOUT).until(() -> !readRows(source, query).isEmpty());
+    }
+
+    private void restartPublisher(String shellCommand) throws IOException, SQLException {
+        source.close();
+        postgres.restartAfterCommand("/bin/sh", "-c", shellCommand);
+        source = postgres.connect(databaseName);
+    }
+
+    private void executeOnSource(String sql) throws SQLException {
+        TestCluster.executeSql(source, sql);
+    }
+
+    private void executeOnTarget(String sql) throws SQLException {
+        TestCluster.executeSql(target, sql);
+    }
+}

@@ -1,0 +1,75 @@
+package io.wharf.server.subscription;
+
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Applies batches of changes in the open transaction of a session. */
+record ChangeApplier(LocalSession session, TableMapping mapping, PublisherCatalog publisher) {
+    void applyChanges(List<ChangeDecoder.Message> messages) {
+        Map<Integer, TableChanges> changesByOid = new LinkedHashMap<>();
+        for (ChangeDecoder.Message message : messages) {
+            if (message instanceof ChangeDecoder.RowChange change) {
+                getChanges(changesByOid, change.relation()).addChange(change);
+            } else if (message instanceof ChangeDecoder.Truncation(List<ChangeDecoder.Relation> relations)) {
+                relations.forEach(relation -> changesByOid.remove(relation.oid()));
+                truncateTables(relations.stream()
+                        .map(relation -> mapping.resolveTable(relation.oid(), relation.name()))
+                        .toList());
+            } else if (message instanceof ChangeDecoder.UnsubscribedChange(ChangeDecoder.Relation relation)
+                    && mapping.isSubscribedName(relation.name())) {
+                mapping.checkReplacements();
+            }
+        }
+        changesByOid.values().forEach(TableChanges::applyChanges);
+    }
+
+    private TableChanges getChanges(Map<Integer, TableChanges> changesByOid, ChangeDecoder.Relation relation) {
+        TableChanges changes = changesByOid.get(relation.oid());
+        if (changes == null || !changes.getRelation().equals(relation)) {
+            Optional.ofNullable(changes).ifPresent(TableChanges::applyChanges);
+            changes = new TableChanges(
+                    session, publisher, relation, mapping.resolveTable(relation.oid(), relation.name()));
+            changesByOid.put(relation.oid(), changes);
+        }
+        return changes;
+    }
+
+    /** TRUNCATE takes only whole tables together with all that refer to them. The rows of the others are deleted. */
+    private void truncateTables(List<TableDefinition> tables) {
+        SchemaCatalog catalog = session.peekCatalog();
+        Set<Long> ids = tables.stream().map(TableDefinition::id).collect(Collectors.toSet());
+        Set<TableDefinition> wholeTables = new HashSet<>();
+        for (TableDefinition storage :
+                tables.stream().map(catalog::getStorageTable).distinct().toList()) {
+            if (ids.contains(storage.id())
+                    || catalog.listPartitions(storage.id()).stream()
+                            .allMatch(partition -> ids.contains(partition.id()))) {
+                wholeTables.add(storage);
+            }
+        }
+        for (boolean hasRemoved = true; hasRemoved; ) {
+            hasRemoved = wholeTables.removeIf(table -> catalog.listReferences(table.id()).stream()
+                    .anyMatch(reference -> !wholeTables.contains(reference.child())));
+        }
+        if (!wholeTables.isEmpty()) {
+            session.leaveOwner();
+            session.executeSql("TRUNCATE "
+                    + wholeTables.stream()
+                            .map(table -> TableName.of(table).formatSql())
+                            .collect(Collectors.joining(", ")));
+        }
+        for (TableDefinition table : tables) {
+            if (!wholeTables.contains(catalog.getStorageTable(table))) {
+                session.assumeOwner(table);
+                session.executeSql("DELETE FROM " + TableName.of(table).formatSql());
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.wharf.server.subscription;
+
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the publisher's current state while the replication connection streams. It connects at its first use. One thread at a time uses it. */
+final class PublisherCatalog implements AutoCloseable {
+    private final Subscription subscription;
+    private @Nullable Publisher publisher;
+
+    PublisherCatalog(Subscription subscription) {
+        this.subscription = subscription;
+    }
+
+    /** Returns the names of the tables that have one of {@code oids} or, in any schema, one of {@code names}. */
+    Map<Integer, TableName> listTableNames(Collection<Integer> oids, Collection<TableName> names) {
+        Map<Integer, TableName> namesByOid = new HashMap<>();
+        runSql(
+                        """
+                        SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                        WHERE relkind IN ('r', 'p') AND (c.oid = ANY (?::oid[]) OR relname = ANY (?::name[]))""",
+                        oids.stream().map(Integer::toUnsignedString).collect(Collectors.joining(",", "{", "}")),
+                        names.stream()
+                                .map(name -> '"' + name.name().replaceAll("[\"\\\\]", "\\\\$0") + '"')
+                                .collect(Collectors.joining(",", "{", "}")))
+                .forEach(row ->
+                        namesByOid.put(Integer.parseUnsignedInt(row.get(0)), new TableName(row.get(1), row.get(2))));
+        return namesByOid;
+    }
+
+    boolean isPartitioned(int oid) {
+        return !runSql("SELECT 1 FROM pg_class WHERE oid = ?::oid AND relkind = 'p'", Integer.toUnsignedString(oid))
+                .isEmpty();
+    }
+
+    long readFlushPosition() {
+        return Publisher.parsePosition(runSql(
+                        "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END")
+                .getFirst()
+                .getFirst());
+    }
+
+    /** Returns the current text in the column {@code columnIndex} of the row with the key of {@code row}, unless it is NULL or the row is gone. */
+    Optional<String> fetchValue(ChangeDecoder.Relation relation, List<@Nullable String> row, int columnIndex) {
+        TableName name = listTableNames(List.of(relation.oid()), List.of()).get(relation.oid());
+        if (name == null || relation.keyIndexes().isEmpty()) {
+            return Optional.empty();
+        }
+        return runSql(
+                        """
+                        SELECT octet_length(v), CASE WHEN octet_length(v) <= %d THEN v ELSE '' END
+                        FROM (SELECT concat(%s) FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v)""".formatted(
+                                MessageInput.MAX_MESSAGE_BYTES,
+                                TableName.quoteName(relation.columnNames().get(columnIndex)),
+                                isPartitioned(relation.oid()) ? "" : "ONLY",
+                                name.formatSql(),
+                                relation.keyIndexes().stream()
+                                        .map(index -> TableName.quoteName(
+                                                        relation.columnNames().get(index)) + " = ?")
+                                        .collect(Collectors.joining(" AND "))),
+                        relation.keyIndexes().stream().map(row::get).toArray(String[]::new))
+                .stream()
+                .findAny()
+                .map(result -> {
+                    int sizeBytes = Integer.parseInt(result.getFirst());
+                    if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
+                        throw MessageInput.createSizeError(name, sizeBytes);
+                    }
+                    return result.getLast();
+                });
+    }
+
+    private List<List<String>> runSql(String sql, String... parameters) {
+        try {
+            if (publisher == null) {
+                publisher = new Publisher(subscription, false);
+            }
+            return publisher.runSql(sql, parameters);
+        } catch (SQLException error) {
+            close();
+            throw SubscriptionCommands.translateError(error);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (publisher != null) {
+            publisher.close();
+            publisher = null;
+        }
+    }
+}
