@@ -38,5 +38,12 @@ We read these parts of DuckDB 2.0.0's `src/optimizer`, and compared a query for 
 `subquery_comparisons.sql` of `DifferentialTest` has the two new cases.
 
 DuckDB 2.0.1 fixed `join_filter_pushdown`, and it is [enabled again](../../ad-hoc-queries.md#join-filters).
-A model-run tester then found no difference from PostgreSQL in 9,041 generated joins. Two upstream reports remain. A join on `k::int::bigint` can skip an
-out-of-range row instead of failing, which six queries did not reproduce in Wharf. A parallel Bloom filter undercounted in DuckDB 1.5.2; no fix was found, and its data set was not run.
+A model-run tester then found no difference from PostgreSQL in 9,041 generated joins. Three upstream reports were checked against the bundled build, whose source id is 8d78114e90:
+
+| Report | Result |
+|---|---|
+| [A parallel Bloom filter undercounts](https://github.com/duckdb/duckdb/issues/22075) | Its fix, commit 5909259229a, is an ancestor of that id |
+| [A spilled join drops rows](https://github.com/duckdb/duckdb/pull/25909) | Its query had the right count with limits of 20, 25 and 40 MB, and with a forced external join |
+| A join on `k::int::bigint` skips an out-of-range row instead of failing | It does so on DuckDB's own tables. That row has no value to match, so only the error is lost. PostgreSQL too leaves it to the plan whether such a row is evaluated |
+
+So the rule stays on.

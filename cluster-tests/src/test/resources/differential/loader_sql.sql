@@ -39,3 +39,15 @@ SELECT count(*) BETWEEN 100 AND 450 FROM many a TABLESAMPLE BERNOULLI (25) REPEA
 SELECT count(*) FROM many TABLESAMPLE BERNOULLI (101);
 SELECT count(*) FROM many TABLESAMPLE BERNOULLI (1) REPEATABLE (NULL);
 SELECT count(*) FROM many TABLESAMPLE other (1);
+-- All outer rows see one sample.
+CREATE TABLE sampled (id int PRIMARY KEY, weight int);
+INSERT INTO sampled SELECT n, n FROM generate_series(1, 1000) n;
+CREATE VIEW half_sample AS SELECT * FROM sampled TABLESAMPLE BERNOULLI (50);
+SELECT count(DISTINCT total) FROM generate_series(1, 20) n, LATERAL (SELECT sum(weight) AS total FROM sampled TABLESAMPLE BERNOULLI (50) WHERE weight > -n) s;
+SELECT count(DISTINCT (SELECT sum(weight) FROM half_sample WHERE weight > -n)) FROM generate_series(1, 20) n;
+SELECT count(*) FROM (SELECT 1 FROM (SELECT n / 5 AS k, (SELECT weight FROM sampled TABLESAMPLE BERNOULLI (50) WHERE id = n / 5) AS w FROM generate_series(5, 504) n) l GROUP BY k HAVING count(w) NOT IN (0, 5)) m;
+SELECT count(*) FROM generate_series(0, 100, 100) n, LATERAL (SELECT * FROM sampled TABLESAMPLE BERNOULLI (n)) s;
+SELECT count(*) IN (0, 1000) FROM sampled TABLESAMPLE BERNOULLI (100 * round(random()));
+SELECT count(*) BETWEEN 350 AND 650 FROM sampled s TABLESAMPLE BERNOULLI (50) JOIN sampled t USING (id);
+DELETE FROM sampled WHERE id IN (SELECT id FROM sampled TABLESAMPLE BERNOULLI (0));
+DELETE FROM sampled t USING sampled s TABLESAMPLE BERNOULLI (100) WHERE s.id = t.id AND s.id < 5;

@@ -19,6 +19,7 @@ import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SetFunction;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -142,22 +143,33 @@ final class FromBinder {
                             : table.primaryKey())
                     .forEach(value -> hashedValues.add(binder.referenceField(value, BindContext.NO_OFFSET)));
         }
-        return new Source(
-                new Plan.Filter(
-                        source.plan(),
-                        new Expression.Comparison(
-                                ComparisonOperator.LESS,
-                                calls.createFunctionCall(
-                                        hashedValues.isEmpty() ? "random" : "wharf_sample_hash", hashedValues),
-                                calls.createFunctionCall(
-                                        "wharf_sample_fraction",
-                                        List.of(context.getCoercions()
-                                                .coerceOperand(
-                                                        binder.bind(sample.percentage()),
-                                                        SqlType.REAL,
-                                                        "TABLESAMPLE",
-                                                        sample.percentage().offset()))))),
-                source.namespace());
+        Expression percentage = context.getCoercions()
+                .coerceOperand(
+                        binder.bind(sample.percentage()),
+                        SqlType.REAL,
+                        "TABLESAMPLE",
+                        sample.percentage().offset());
+        if (Expressions.getVolatility(percentage) == Volatility.VOLATILE) {
+            percentage = new Expression.ScalarSubquery(
+                    SqlType.REAL, Projection.projectOutputs(context, SINGLE_ROW, List.of(percentage)));
+        }
+        Plan rows = new Plan.Filter(
+                source.plan(),
+                new Expression.Comparison(
+                        ComparisonOperator.LESS,
+                        calls.createFunctionCall(hashedValues.isEmpty() ? "random" : "wharf_sample_hash", hashedValues),
+                        calls.createFunctionCall("wharf_sample_fraction", List.of(percentage))));
+        return new Source(hashedValues.isEmpty() ? evaluateOnce(rows) : rows, source.namespace());
+    }
+
+    /** A common table is the same for all outer rows, unless it refers to them. */
+    private Plan evaluateOnce(Plan rows) {
+        int tableId = context.createCommonTableId();
+        return new Plan.With(
+                List.of(new Plan.CommonTable(tableId, rows, false)),
+                Plans.renameOutputs(
+                        new Plan.CommonTableScan(tableId, context.createSymbols(rows.getOutputTypes())),
+                        rows.outputs()));
     }
 
     private static Namespace nameColumns(List<Field> fields, TableSyntax.@Nullable Alias alias, String defaultName) {
