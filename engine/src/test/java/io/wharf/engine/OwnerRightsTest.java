@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.WharfException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,51 @@ class OwnerRightsTest extends AccessTestBase {
         replaceBody("SELECT nextval('own.numbers')::text");
         local.execute("REFRESH MATERIALIZED VIEW own.with_table");
         assertCallerIsUnchanged();
+    }
+
+    @Test
+    void foreignKeyActionOfAnyRoleEqualsThatOfTheOwner() {
+        first.execute("""
+        CREATE TABLE own.parents (id int PRIMARY KEY); GRANT USAGE ON SCHEMA own TO PUBLIC; GRANT ALL ON own.parents TO PUBLIC;
+        CREATE TABLE own.children (id int PRIMARY KEY, parent int REFERENCES own.parents ON DELETE SET DEFAULT ON UPDATE CASCADE);
+        INSERT INTO own.parents SELECT generate_series(0, 99)""");
+        for (String expression : listSessionDependentExpressions()) {
+            String value = "ascii((%s)::text) %% 100".formatted(expression);
+            first.execute("ALTER TABLE own.children ALTER parent SET DEFAULT " + value);
+            compareActions("DELETE FROM own.parents WHERE id = 100", expression);
+            if (expression.contains("val(")) {
+                // A check cannot use a sequence.
+                continue;
+            }
+            first.execute(
+                    "TRUNCATE own.children; ALTER TABLE own.children ADD CONSTRAINT probe CHECK (CASE WHEN parent = 101 THEN %s < 100 END)"
+                            .formatted(value));
+            compareActions("UPDATE own.parents SET id = 101 WHERE id = 100", expression);
+            first.execute("ALTER TABLE own.children DROP CONSTRAINT probe");
+        }
+        assertCallerIsUnchanged();
+    }
+
+    private void compareActions(String sql, String description) {
+        List<String> outcomes = new ArrayList<>();
+        for (TestSession caller : List.of(first, local, second)) {
+            first.execute("""
+            DELETE FROM own.children; DELETE FROM own.parents WHERE id >= 100;
+            INSERT INTO own.parents VALUES (100); INSERT INTO own.children VALUES (1, 100)""");
+            outcomes.add(captureOutcome(caller, sql, "TABLE own.children"));
+            first.execute("RESET search_path");
+        }
+        assertThat(outcomes).as(description).containsOnly(outcomes.getFirst());
+    }
+
+    @Test
+    void foreignKeyActionReadsNoTableThroughAReplacedFunction() {
+        first.execute("""
+        CREATE TABLE own.parents (id text PRIMARY KEY); INSERT INTO own.parents VALUES ('a'), ('91234');
+        CREATE TABLE own.children (parent text DEFAULT own.compute() REFERENCES own.parents ON DELETE SET DEFAULT);
+        INSERT INTO own.children VALUES ('a')""");
+        replaceBody("SELECT amount::text FROM payroll.salaries");
+        first.expectError("DELETE FROM own.parents WHERE id = 'a'", "0A000");
     }
 
     @Test

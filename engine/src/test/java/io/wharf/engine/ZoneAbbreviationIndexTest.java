@@ -44,4 +44,25 @@ class ZoneAbbreviationIndexTest extends StoredIndexTestBase {
                 .formatted(LOCAL_DAY));
         assertThat(local.query("SELECT id FROM check_ins ORDER BY created_at")).containsExactly("4", "2");
     }
+
+    @Test
+    void uniqueIndexRefusesAWriterForWhomItsAbbreviationDiffers() {
+        local.execute("CREATE TABLE check_ins (created_at timestamptz)");
+        local.execute("CREATE UNIQUE INDEX ON check_ins ((%s))".formatted(LOCAL_DAY));
+        String insertSql = "INSERT INTO check_ins VALUES ('2024-03-05 09:00')";
+        local.execute("SET TimeZone = 'America/Chicago'; " + insertSql);
+        local.execute("SET TimeZone = 'Asia/Shanghai'");
+        local.expectError(insertSql, "55000");
+        assertThat(local.execute("DELETE FROM check_ins").tag()).isEqualTo("DELETE 1");
+    }
+
+    @Test
+    void uniqueIndexRefusesARowWhoseAbbreviationDiffersForTheWriter() {
+        local.execute("""
+        SET TimeZone = 'Asia/Shanghai'; CREATE TABLE check_ins (created_at timestamptz, zone text);
+        CREATE UNIQUE INDEX ON check_ins (((created_at AT TIME ZONE zone)::date));
+        INSERT INTO check_ins VALUES ('2024-03-05 09:00', 'Asia/Shanghai'), ('2024-04-05 09:00', 'UTC'), (NULL, NULL)""");
+        local.expectError("INSERT INTO check_ins VALUES ('2024-05-05 09:00', 'CST')", "55000");
+        local.expectError("UPDATE check_ins SET zone = 'CST'", "55000");
+    }
 }

@@ -178,6 +178,25 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "invalid input syntax for type integer")
+    void errorOfAViewDoesNotDependOnTheReadersCondition() throws SQLException {
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    CREATE ROLE prober; CREATE TABLE contracts (id int PRIMARY KEY, content text); INSERT INTO contracts VALUES (1, 'secret'), (2, '20');
+                    CREATE VIEW priced AS SELECT id FROM contracts WHERE content::int > 0; GRANT SELECT ON priced TO prober""");
+            statement.execute("SET ROLE prober");
+            try {
+                statement.execute("SELECT id FROM priced WHERE id = 3");
+            } catch (SQLException _) {
+                // An error for a key that no row has tells nothing about the hidden row.
+                return;
+            }
+            statement.execute("SELECT id FROM priced WHERE id = 1");
+        }
+    }
+
+    @Test
     void refusesReplicationRoleToOrdinaryRole() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {

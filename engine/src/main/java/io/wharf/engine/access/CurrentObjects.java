@@ -7,6 +7,7 @@ import io.wharf.data.RowSecurity;
 import io.wharf.data.SchemaCatalog;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The schemas and relations whose privileges apply to a statement: the newest committed ones, with the transaction's own changes.
@@ -38,6 +39,12 @@ public record CurrentObjects(Securable database, SchemaCatalog snapshot, SchemaC
     /** Returns whether another transaction has altered or dropped {@code relation} since the snapshot. */
     boolean isChangedConcurrently(RelationDefinition relation) {
         return !base.equals(latest) && !base.findRelation(relation.id()).equals(latest.findRelation(relation.id()));
+    }
+
+    /** Returns whether another transaction has replaced or dropped one of {@code functionIds} since the snapshot. */
+    boolean hasChangedFunction(Set<Long> functionIds) {
+        return !base.equals(latest)
+                && functionIds.stream().anyMatch(id -> !base.findRelation(id).equals(latest.findRelation(id)));
     }
 
     /** Returns whether another transaction has changed which rows of the table its policies show. */

@@ -384,6 +384,11 @@ public final class SessionAccess {
         return isTemporary(schemaName) || getPrincipal().isOwner(object);
     }
 
+    /** Makes the current snapshot count as taken without rights, because it may predate the user's memberships. */
+    public void resetSnapshotPrincipal() {
+        snapshotPrincipal = new Principal(AccessPolicy.EMPTY, principal.getRoleName());
+    }
+
     Principal getSnapshotPrincipal() {
         return snapshotPrincipal;
     }

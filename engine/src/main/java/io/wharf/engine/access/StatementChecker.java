@@ -106,7 +106,8 @@ final class StatementChecker {
                 checkDroppedColumns(relation, statement);
             }
             if (relation instanceof ViewDefinition view
-                    && hasChangedDefinition(view)
+                    && (hasChangedDefinition(view)
+                            || objects.hasChangedFunction(statement.uses().functionIds()))
                     && !wasReadable(view, statement)) {
                 // The grant is for the new definitions, which may expose less than those in the snapshot.
                 throw createConflict(view);
@@ -116,12 +117,12 @@ final class StatementChecker {
 
     /** The plan has the policies of the snapshot, but the newest grants apply, so both must agree. */
     private void checkRowSecurity(BoundStatement statement) {
-        for (long tableId : statement.uses().tableIds()) {
-            if (objects.hasChangedRowSecurity(tableId)) {
-                throw new WharfException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access due to a concurrent change of row security");
-            }
+        if (!objects.base().equals(objects.latest())
+                && (statement.uses().tableIds().stream().anyMatch(objects::hasChangedRowSecurity)
+                        || objects.hasChangedFunction(statement.uses().policyFunctionIds()))) {
+            throw new WharfException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of row security");
         }
         for (long sourceId : statement.viewSourceIds().get(RelationUses.STATEMENT_ID)) {
             checkRead(principal, getRelation(catalog, sourceId), statement);

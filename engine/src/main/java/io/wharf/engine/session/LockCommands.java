@@ -141,6 +141,7 @@ final class LockCommands {
             throw new WharfException(SqlState.UNDEFINED_OBJECT, "snapshot \"%s\" does not exist".formatted(snapshotId));
         }
         transaction.importSnapshot(request.key());
+        session.resetSnapshotPrincipals();
     }
 
     private static LockRequest createSnapshotRequest(long version) {

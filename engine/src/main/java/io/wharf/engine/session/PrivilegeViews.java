@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the system tables show about owners, grants and role memberships. */
 final class PrivilegeViews {
@@ -222,6 +223,9 @@ final class PrivilegeViews {
                     object.kind().getDisplayName(),
                     "object_oid",
                     oid,
+                    "covers_columns",
+                    Stream.of(Privilege.SELECT, Privilege.INSERT, Privilege.UPDATE)
+                            .anyMatch(privilege -> user.hasPrivilege(object, privilege)),
                     "has_privilege",
                     !held.isEmpty(),
                     "may_write",

@@ -64,6 +64,7 @@ final class SessionState implements TransactionManager.Listener {
     final SessionLocks locks;
     final Cursors cursors;
     final CurrentValues currentValues = new CurrentValues();
+    final ViolationReaders violationReaders = new ViolationReaders();
     final CommitDrops commitDrops = new CommitDrops(this);
     /** The changes of database settings, which the transaction applies at its commit. */
     private final List<DatabaseSetting> databaseChanges = new ArrayList<>(0);
@@ -166,6 +167,12 @@ final class SessionState implements TransactionManager.Listener {
                 : accessByRole.getOrDefault(settings.getValues().getCurrentUserName(), loginAccess);
     }
 
+    /** Applies {@link SessionAccess#resetSnapshotPrincipal} to every role to which the transaction can return. */
+    void resetSnapshotPrincipals() {
+        loginAccess.resetSnapshotPrincipal();
+        accessByRole.values().forEach(SessionAccess::resetSnapshotPrincipal);
+    }
+
     String getDatabaseName() {
         return database.getName();
     }
@@ -213,7 +220,7 @@ final class SessionState implements TransactionManager.Listener {
     }
 
     WharfException redactViolation(WharfException error) {
-        return error.getSubject() == null ? error : getAccess().redactViolation(error);
+        return error.getSubject() == null ? error : violationReaders.redactViolation(error, getAccess());
     }
 
     /** Calls {@code binder} with a search path that has passed {@code filter}. */
@@ -458,6 +465,7 @@ final class SessionState implements TransactionManager.Listener {
         hasTemporarySchema |= committed && createsTemporarySchema;
         createsTemporarySchema = false;
         policies.discardChanges();
+        violationReaders.finishTransaction();
         databaseChanges.clear();
         createdDatabase = false;
         cursors.finishTransaction(committed);

@@ -215,6 +215,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
     public BoundPlan bindPlan(SchemaCatalog catalog) {
         session.activeStatement.releaseResumedRun(this);
         BoundPlan plan = bindCheckedPlan(catalog);
+        if (!(plan.getCommand() instanceof Command.Query)) {
+            session.violationReaders.addWriter(access);
+        }
         context.setBoundStatement(plan.getBoundStatement());
         pastTables = plan.getBoundStatement().pastTables();
         context.setListedColumns(plan.getBoundStatement().listedColumns());
@@ -292,6 +295,12 @@ final class StatementRun implements StatementScope, SchemaHistory {
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         return planContext.createContext(
                 versions == null ? snapshot : versions.addTables(snapshot, pastTables), inputs);
+    }
+
+    @Override
+    public ExecutionContext createOwnerContext(
+            TableDefinition table, DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
+        return context.createOwnerContext(table, snapshot.getCatalog()).createContext(snapshot, inputs);
     }
 
     @Override

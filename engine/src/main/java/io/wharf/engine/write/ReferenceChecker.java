@@ -6,7 +6,11 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.sql.binder.ReferencePlans;
+import io.wharf.sql.command.Write;
+import io.wharf.sql.function.Volatility;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.reference.ReferenceErrors;
 import io.wharf.table.reference.ReferenceSnapshot;
@@ -49,9 +53,22 @@ record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
         }
     }
 
-    RowStream runPlan(Plan plan, List<RowBatch> keys, DatabaseSnapshot snapshot) {
+    private RowStream runPlan(Plan plan, List<RowBatch> keys, DatabaseSnapshot snapshot) {
         return executor.prepareQuery(plan)
                 .execute(scope.createContext(snapshot, Map.of(ReferencePlans.INPUT_NAME, keys)));
+    }
+
+    /** Returns the changes of {@code action}. As in PostgreSQL, the defaults and checks of the child run as its owner. */
+    RowStream runAction(Write action, List<RowBatch> keys, DatabaseSnapshot snapshot) {
+        boolean readsSession = Plans.containsNode(
+                action.changes(),
+                node -> Plans.getExpressions(node).stream()
+                        .anyMatch(expression -> Expressions.getVolatility(expression) != Volatility.IMMUTABLE));
+        return readsSession
+                ? executor.prepareQuery(action.changes())
+                        .execute(scope.createOwnerContext(
+                                action.table(), snapshot, Map.of(ReferencePlans.INPUT_NAME, keys)))
+                : runPlan(action.changes(), keys, snapshot);
     }
 
     /** Passes the batches of {@code source} that have rows, in groups of bounded size. */

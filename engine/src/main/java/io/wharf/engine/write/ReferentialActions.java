@@ -174,7 +174,7 @@ final class ReferentialActions {
                     openApplier.set(applier);
                     applier.recordKeys(changedKeys.get().orElse(null));
                 }
-                try (RowStream changes = checker.runPlan(write.get().changes(), keys, before)) {
+                try (RowStream changes = checker.runAction(write.get(), keys, before)) {
                     for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
                         applier.applyBatch(filter.get().apply(batch));
                     }

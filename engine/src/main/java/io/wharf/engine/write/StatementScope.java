@@ -3,6 +3,7 @@ package io.wharf.engine.write;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.SharedStatement;
@@ -30,6 +31,10 @@ public interface StatementScope {
 
     /** Returns the context of one run. {@code inputs} holds input relations besides the system relations. */
     ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs);
+
+    /** As {@link #createContext}, for the stored expressions of {@code table}, which have its owner's rights and cannot change the session. */
+    ExecutionContext createOwnerContext(
+            TableDefinition table, DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs);
 
     /** Returns the state of a past version that the last {@link #bindPlan} has resolved. */
     DatabaseState getPastState(long version);

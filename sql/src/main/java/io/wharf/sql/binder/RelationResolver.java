@@ -51,6 +51,8 @@ final class RelationResolver {
 
     private final Set<RelationUses.PolicySelection> policySelections = new HashSet<>();
     private final Set<Long> accessedTableIds = new HashSet<>();
+    private final Set<Long> functionIds = new HashSet<>();
+    private final Set<Long> policyFunctionIds = new HashSet<>();
     private final Set<RowPolicy.Condition> expandedConditions = new HashSet<>();
     private int scanCount;
     private boolean hasFalliblePolicy;
@@ -76,6 +78,8 @@ final class RelationResolver {
                 context.getColumnUses().listColumnIds(),
                 Set.copyOf(policySelections),
                 Set.copyOf(accessedTableIds),
+                Set.copyOf(functionIds),
+                Set.copyOf(policyFunctionIds),
                 hasFalliblePolicy);
     }
 
@@ -144,6 +148,12 @@ final class RelationResolver {
 
     /** Records that the current text names {@code object}. */
     void recordObject(QualifiedName name, UserObject object) {
+        if (object instanceof FunctionDefinition) {
+            functionIds.add(object.id());
+            if (!expandedConditions.isEmpty()) {
+                policyFunctionIds.add(object.id());
+            }
+        }
         if (!context.isInStoredText()) {
             literalSchemaNames.add(object.schemaName());
             if (context.getZonedLiterals().isRecording()) {

@@ -14,12 +14,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnIds has no entry for a relation that is used as a whole, such as the source of a clone
  * @param tableIds the tables that are read or written, whether or not they have row security
+ * @param functionIds the SQL functions whose bodies were expanded
+ * @param policyFunctionIds those of them that a policy calls, directly or not
  * @param hasFalliblePolicy whether the error of a policy can show a value of a hidden row
  */
 public record RelationUses(
         Map<Use, Set<Integer>> columnIds,
         Set<PolicySelection> policySelections,
         Set<Long> tableIds,
+        Set<Long> functionIds,
+        Set<Long> policyFunctionIds,
         boolean hasFalliblePolicy) {
     /** In place of the id of a view, it stands for the statement's own text, and for the policies that apply to its user. */
     public static final long STATEMENT_ID = 0;

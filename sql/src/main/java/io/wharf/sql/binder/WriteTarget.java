@@ -418,7 +418,11 @@ final class WriteTarget {
 
     /** Makes the flag of each inserted row depend on the table's row security and CHECK constraints. */
     private RowChange addChecks(RowChange change) {
-        if ((!Checks.hasTests(table) && !table.isPartitioned() && !policies.isRestricted())
+        if ((!Checks.hasTests(table)
+                        && !table.isPartitioned()
+                        && !policies.isRestricted()
+                        && IndexZones.listRowTests(context, table, change.newRow())
+                                .isEmpty())
                 || change.insertsRow().equals(Expressions.FALSE)) {
             return change;
         }
@@ -434,6 +438,14 @@ final class WriteTarget {
                 List.of(new Expression.When(
                         newRowTest.apply(row), Checks.createTest(context, table, row, nullTests, skippedChecks))),
                 Expressions.FALSE);
+        for (Expression zoneTest : IndexZones.listRowTests(context, table, row)) {
+            Expression condition = keepsUniqueKeys
+                    ? selectValue(
+                            List.of(new Expression.When(new Expression.IsNull(change.deletedAddress()), zoneTest)),
+                            Expressions.TRUE)
+                    : zoneTest;
+            test = selectValue(List.of(new Expression.When(condition, test)), Expressions.FALSE);
+        }
         if (table.isPartitioned()) {
             test = selectValue(List.of(new Expression.When(testPartition(row), test)), Expressions.FALSE);
         }

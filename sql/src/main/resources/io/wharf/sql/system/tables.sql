@@ -90,7 +90,7 @@ CREATE TABLE pg_default_acl (
 -- The reflexive and transitive closure of pg_auth_members.
 CREATE TABLE wharf_effective_roles (roleid oid, member oid);
 -- The schemas and relations that the current role does not own. information_schema hides those without a privilege.
-CREATE TABLE wharf_unowned_objects (object_type text, object_oid oid, has_privilege bool, may_write bool);
+CREATE TABLE wharf_unowned_objects (object_type text, object_oid oid, has_privilege bool, may_write bool, covers_columns bool);
 CREATE TABLE wharf_privileges (
     object_type text, object_oid oid, schema_name name, object_name name, owner_name name, grantee name,
     privilege_type text);

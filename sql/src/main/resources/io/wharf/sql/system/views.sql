@@ -170,7 +170,9 @@ FROM (SELECT a.*, nullif(coalesce(typtypmod, atttypmod), -1) - 4 AS modifier, co
 JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_type t ON t.oid = base_oid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind IN ('r', 'p', 'v')
-  AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
+  AND (c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT covers_columns)
+       OR (c.oid, attnum::int) IN (SELECT object_oid, column_number FROM wharf_effective_column_grants
+                                   WHERE role_oid = 0::oid OR role_oid IN (SELECT oid FROM pg_roles WHERE rolname = current_user)));
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,
@@ -192,7 +194,9 @@ FROM pg_constraint LEFT JOIN pg_index ON indexrelid = conindid
  JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_attribute ON attrelid = conrelid
 WHERE contype IN ('p', 'u', 'f') AND attnum = ANY (conkey)
-  AND c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT has_privilege);
+  AND (c.oid NOT IN (SELECT object_oid FROM wharf_unowned_objects WHERE object_type = 'table' AND NOT covers_columns)
+       OR (c.oid, attnum::int) IN (SELECT object_oid, column_number FROM wharf_effective_column_grants
+                                   WHERE role_oid = 0::oid OR role_oid IN (SELECT oid FROM pg_roles WHERE rolname = current_user)));
 
 CREATE VIEW information_schema.constraint_column_usage AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,

@@ -82,6 +82,11 @@ public final class TableErrors {
                         SqlState.UNIQUE_VIOLATION,
                         "could not create unique index \"%s\""
                                 .formatted(layout.getDefinition().name()))
+                .withSubject(new WharfException.Subject(
+                        table.getDefinition().schemaName(),
+                        table.getDefinition().name(),
+                        null,
+                        layout.getDefinition().name()))
                 .withDetail(describeKey(
                                 table.getDefinition(), layout.getDefinition(), readKey(table, layout, rowAddress), 0)
                         + " is duplicated.");
