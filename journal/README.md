@@ -139,6 +139,7 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 - [Queries](bugs/queries)
 - [Sessions](bugs/sessions)
 - [Storage](bugs/storage)
+- [Subscriptions](bugs/subscriptions)
 - [Tools](bugs/tools)
 - [Transactions](bugs/transactions)
 - [Upgrades](bugs/upgrades)
