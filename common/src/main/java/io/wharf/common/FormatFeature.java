@@ -21,6 +21,7 @@ public enum FormatFeature {
     ICEBERG_TABLES(3, "publishing a table for Iceberg readers"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
+    SILENT_NODE_REMOVAL(5, "replacing a silent storage node that is being removed"),
     VOTE_BATCHES(2, "a batch of storage votes"),
     DRAINING_STATE(3, "the node state draining"),
     QUERY_REPLAY(4, "replaying a group's queries on a starting node"),

@@ -78,7 +78,7 @@ public final class StorageNodes {
                                         .orElse("a lost node"),
                                 Shards.getMoveTarget(shard))));
         layout.getMap().getNodesList().stream()
-                .filter(MapNode::getTimedOut)
+                .filter(node -> node.getTimedOut() && !node.getRemovalRequested())
                 .forEach(node ->
                         text.append("Node %d was replaced because it was silent. It joins again if it returns.\n"
                                 .formatted(node.getIndex())));

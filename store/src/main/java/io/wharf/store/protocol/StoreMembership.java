@@ -1,5 +1,6 @@
 package io.wharf.store.protocol;
 
+import io.wharf.common.FormatFeature;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapNode.State;
@@ -99,9 +100,12 @@ public final class StoreMembership {
                 throw new IllegalArgumentException("the shards of lost storage node "
                         + layout.listNodes(State.LOST).getFirst() + " are still being rebuilt");
             }
+            boolean staysTimedOut =
+                    node.getTimedOut() && !isLost && layout.allowsFeature(FormatFeature.SILENT_NODE_REMOVAL);
             return node.toBuilder()
                     .setState(isLost ? State.LOST : State.DRAINING)
-                    .clearTimedOut()
+                    .setTimedOut(staysTimedOut)
+                    .setRemovalRequested(staysTimedOut)
                     .build();
         });
     }

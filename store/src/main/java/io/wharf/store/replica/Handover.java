@@ -3,6 +3,7 @@ package io.wharf.store.replica;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
@@ -23,12 +24,14 @@ final class Handover {
 
     private final ShardClient shard;
     private final Replica replica;
+    private final NodeReplicas replicas;
     private final int nodeIndex;
 
-    Handover(ShardClient shard, Replica replica, int nodeIndex) {
+    Handover(ShardClient shard, Replica replica, NodeReplicas replicas) {
         this.shard = shard;
         this.replica = replica;
-        this.nodeIndex = nodeIndex;
+        this.replicas = replicas;
+        this.nodeIndex = replicas.getNodeIndex();
     }
 
     /** Copies the records while the predecessor still votes, which keeps the time with only two voters short. */
@@ -38,9 +41,35 @@ final class Handover {
             Peer source =
                     findSubstitute(predecessor, predecessor).orElseGet(() -> Peer.fetchReplica(shard, predecessor));
             RecordCopy.copyHigherRecords(
-                    Peer.fetchReplica(shard, nodeIndex), List.of(source), RecordCopy.LostValues.SKIP);
+                    Peer.fetchReplica(shard, nodeIndex),
+                    List.of(source),
+                    RecordCopy.LostValues.SKIP,
+                    this::requireSpace);
             replica.setRestored(true);
         }
+    }
+
+    private List<KeyRecord> requireSpace(List<KeyRecord> records) {
+        if (!replicas.hasSpaceForBlobs()) {
+            throw new StoreUnavailableException(
+                    "shard " + shard.getShard().getFirstSlot()
+                            + " is not copied, because less than storage.reserved_mb is free",
+                    null);
+        }
+        return records;
+    }
+
+    /** The predecessor no longer votes, so a full disk takes the ballots of the log entries rather than stopping the copy. */
+    private List<KeyRecord> omitValuesIfFull(List<KeyRecord> records) {
+        if (replicas.hasSpaceForRecords() || records.stream().allMatch(OmittedValues::mayUseReserve)) {
+            return records;
+        }
+        return OmittedValues.omitReplicatedValues(
+                records,
+                shard.getNodes().stream()
+                        .filter(node -> node != nodeIndex)
+                        .map(node -> Peer.fetchReplica(shard, node))
+                        .toList());
     }
 
     void takeOverReplica() {
@@ -64,7 +93,7 @@ final class Handover {
             Optional<Peer> substitute = findSubstitute(predecessor, nodeIndex);
             Peer source = substitute.orElseGet(() -> Peer.fetchReplica(shard, predecessor));
             RecordCopy.discardDifferingRecords(self, source);
-            RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY);
+            RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY, this::omitValuesIfFull);
             state = substitute.isPresent() ? deriveExcludedState(source.getState()) : source.getState();
         }
         // Once both have this version, a predecessor that is unaware of it finds no partner for a quorum.

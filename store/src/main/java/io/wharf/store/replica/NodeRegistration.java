@@ -6,6 +6,7 @@ import io.wharf.store.proto.ShardMap;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
+import java.util.List;
 import java.util.Optional;
 
 /** The changes of the shard map that a node makes about itself. An empty {@code zone} keeps the recorded one. */
@@ -28,8 +29,11 @@ record NodeRegistration(ShardRouter router, MapRegister register, int nodeIndex,
         }
         return layout.findNode(nodeIndex)
                 .filter(MapNode::getTimedOut)
+                .filter(_ -> NodeReplacement.findSilentNodes(router, List.of(nodeIndex))
+                        .isEmpty())
                 .map(node -> layout.startNextMap(node.toBuilder()
-                        .setState(MapNode.State.ACTIVE)
+                        .setState(node.getRemovalRequested() ? node.getState() : MapNode.State.ACTIVE)
+                        .clearRemovalRequested()
                         .clearTimedOut()
                         .build()));
     }

@@ -2,10 +2,10 @@ package io.wharf.store.replica;
 
 import io.wharf.common.FormatFeature;
 import io.wharf.store.StoreUnavailableException;
-import io.wharf.store.proto.DiskUsage;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapNode.State;
 import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.Reply;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.ShardClient;
@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class NodeReplacement {
     private static final Logger LOG = LoggerFactory.getLogger(NodeReplacement.class);
 
-    /** Covers uneven slots, the records, and the growth during the rebuild. */
+    /** Covers the growth during the rebuild, and leaves space for the writes after it. */
     private static final double SPACE_MARGIN_FACTOR = 1.5;
 
     private final ShardRouter router;
@@ -51,7 +50,7 @@ final class NodeReplacement {
         Set<Integer> silentNodes = layout.allowsFeature(FormatFeature.AUTOMATIC_PLACEMENT)
                         && nodes.size() > ShardLayout.REPLICA_COUNT
                         && router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)
-                ? findSilentNodes(nodes)
+                ? findSilentNodes(router, nodes)
                 : Set.of();
         // If most nodes are silent, this one is probably cut off, and knows nothing about them.
         silenceStartNanos.keySet().retainAll(2 * silentNodes.size() > nodes.size() ? Set.of() : silentNodes);
@@ -63,8 +62,7 @@ final class NodeReplacement {
         Map.Entry<Integer, Long> silence =
                 silenceStartNanos.entrySet().iterator().next();
         int node = silence.getKey();
-        if (nowNanos - silence.getValue() >= delay.toNanos()
-                && layout.listNodes(State.ACTIVE).contains(node)) {
+        if (nowNanos - silence.getValue() >= delay.toNanos() && isReplaceable(layout, node)) {
             checkOtherReplicas(layout, node);
             // Measuring the disks lists all blobs, so a refusal is not retried sooner.
             silence.setValue(nowNanos);
@@ -73,15 +71,22 @@ final class NodeReplacement {
         }
     }
 
-    private Set<Integer> findSilentNodes(List<Integer> nodes) {
+    private static boolean isReplaceable(ShardLayout layout, int node) {
+        return layout.listNodes(State.ACTIVE).contains(node)
+                || (!layout.isTimedOut(node) && layout.allowsFeature(FormatFeature.SILENT_NODE_REMOVAL));
+    }
+
+    /** Returns those of {@code nodes} that do not answer, or whose disk hangs. */
+    static Set<Integer> findSilentNodes(ShardRouter router, List<Integer> nodes) {
         Environment environment = router.getEnvironment();
         Environment.Exchange exchange = environment.openExchange();
-        exchange.sendRequest(nodes, router.createRequest().setGetMap(true).build());
+        // The request names no version of a shard, so only the DiskWatchdog distinguishes the replies.
+        exchange.sendRequest(nodes, router.createRequest().setGetStatus(true).build());
         long deadlineNanos = environment.getTimeNanos() + Peer.STATUS_TIMEOUT.toNanos();
         Set<Integer> silentNodes = new TreeSet<>(nodes);
         for (int i = 0; i < nodes.size(); i++) {
             Environment.Response response = exchange.takeResponse(deadlineNanos);
-            if (response != null && response.isOk()) {
+            if (response != null && response.reply().getCode() == Reply.Code.OTHER_VERSION) {
                 silentNodes.remove(response.node());
             }
         }
@@ -107,44 +112,35 @@ final class NodeReplacement {
 
     /** Full disks would stop all writes, which is worse than a missing third copy. */
     private void checkSpace(ShardLayout layout, int silentNode) {
-        ShardClient client = router.getShard(MapRegister.KEY);
-        ShardPlacement placement = new ShardPlacement(layout);
-        Map<Integer, Long> freeBytes = new TreeMap<>();
-        long blobBytes = 0;
-        int slotCount = 0;
-        for (int node : layout.listNodes(State.ACTIVE)) {
-            if (node != silentNode) {
-                DiskUsage usage = client.requireReply(
-                                node,
-                                client.createRequest().setGetDiskUsage(true).setBulkGroup(Peer.BULK_GROUP))
-                        .getDiskUsage();
-                freeBytes.put(node, usage.getFreeBytes());
-                blobBytes += usage.getBlobBytes();
-                slotCount += placement.getSlotCount(node);
-            }
-        }
-        double bytesPerSlot = SPACE_MARGIN_FACTOR * blobBytes / Math.max(1, slotCount);
-        for (MapShard shard : layout.getMap().getShardsList()) {
-            int position = Shards.listMemberNodes(shard).indexOf(silentNode);
-            if (position >= 0) {
-                long shardBytes = 1 + (long) (bytesPerSlot * shard.getSlotCount());
-                placement
-                        .reserveReplacement(shard, position)
-                        .ifPresent(target -> freeBytes.merge(target, -shardBytes, Long::sum));
-            }
-        }
-        if (freeBytes.size() < ShardLayout.REPLICA_COUNT
-                || freeBytes.values().stream().anyMatch(bytes -> bytes < 0)) {
+        if (layout.listNodes(State.ACTIVE).stream()
+                        .filter(node -> node != silentNode)
+                        .count()
+                < ShardLayout.REPLICA_COUNT) {
             throw new StoreUnavailableException(
                     "silent node " + silentNode + " is not replaced, because that needs " + ShardLayout.REPLICA_COUNT
-                            + " active nodes with space; their free bytes would be " + freeBytes,
+                            + " other active nodes",
                     null);
+        }
+        ShardPlacement placement = new ShardPlacement(layout, new MoveSpace(router, SPACE_MARGIN_FACTOR));
+        for (MapShard shard : layout.getMap().getShardsList()) {
+            int position = Shards.listMemberNodes(shard).indexOf(silentNode);
+            if (position >= 0
+                    && Shards.listFinalNodes(shard).contains(silentNode)
+                    && placement.reserveReplacement(shard, position).isEmpty()) {
+                throw new StoreUnavailableException(
+                        "silent node " + silentNode + " is not replaced, because no node has space for shard "
+                                + shard.getFirstSlot(),
+                        null);
+            }
         }
     }
 
     private void drainNode(ShardLayout layout, MapNode node) {
-        MapNode drainingNode =
-                node.toBuilder().setState(State.DRAINING).setTimedOut(true).build();
+        MapNode drainingNode = node.toBuilder()
+                .setState(State.DRAINING)
+                .setTimedOut(true)
+                .setRemovalRequested(node.getState() == State.DRAINING)
+                .build();
         if (register.tryWriteMap(layout.startNextMap(drainingNode).build())) {
             LOG.warn(
                     "storage node {} has been silent for {} s; its replicas are being rebuilt on the other nodes",

@@ -34,6 +34,7 @@ public final class NodeTasks {
     private final int nodeIndex;
     private final Settings settings;
     private final TaskRunner runner;
+    private final MoveSpace moveSpace;
     private final int witnessCount;
     private final WitnessRestore witnessRestore;
     private Set<Replica> startedReplicas = Set.of();
@@ -56,6 +57,7 @@ public final class NodeTasks {
             BiConsumer<String, Runnable> threadStarter) {
         this.router = new ShardRouter(environment, seedNodes, REQUEST_TIMEOUT, OptionalInt.of(replicas.getNodeIndex()));
         this.register = new MapRegister(router);
+        this.moveSpace = new MoveSpace(router, RebalancePlanner.SPACE_MARGIN_FACTOR);
         this.replicas = replicas;
         this.nodeIndex = replicas.getNodeIndex();
         this.settings = settings;
@@ -179,7 +181,7 @@ public final class NodeTasks {
         }
         new NodeRegistration(router, register, nodeIndex, settings.zone()).updateMap();
         if (router.getShard(MapRegister.KEY).getNodes().contains(nodeIndex)) {
-            RebalancePlanner.planNextMap(register.readLayout(), router, witnessCount)
+            RebalancePlanner.planNextMap(register.readLayout(), router, moveSpace, witnessCount)
                     .filter(register::tryWriteMap)
                     .ifPresent(map -> LOG.info(
                             "version {} of the shard map has {} shards, of which {} are moving",

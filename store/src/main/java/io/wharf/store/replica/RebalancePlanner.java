@@ -14,6 +14,7 @@ import io.wharf.store.protocol.Shards;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,17 +23,22 @@ import java.util.stream.Stream;
  * state, so any node can continue a move.
  */
 public final class RebalancePlanner {
+    /** Covers the growth of a shard during its move. */
+    static final double SPACE_MARGIN_FACTOR = 1.1;
+
     private final ShardLayout layout;
+    private final MoveSpace space;
     private final ShardRouter router;
     private final ShardPlacement placement;
     private final long nextVersion;
     private final int witnessCount;
 
-    private RebalancePlanner(ShardLayout layout, ShardRouter router, int witnessCount) {
+    private RebalancePlanner(ShardLayout layout, ShardRouter router, MoveSpace space, int witnessCount) {
+        this.space = space;
         this.witnessCount = witnessCount;
         this.layout = layout;
         this.router = router;
-        this.placement = new ShardPlacement(layout);
+        this.placement = new ShardPlacement(layout, space);
         this.nextVersion = layout.getVersion() + 1;
     }
 
@@ -46,8 +52,9 @@ public final class RebalancePlanner {
     }
 
     /** Returns the successor of {@code layout}, or empty if no step is possible now. {@code witnessCount} is the configured one. */
-    static Optional<ShardMap> planNextMap(ShardLayout layout, ShardRouter router, int witnessCount) {
-        RebalancePlanner planner = new RebalancePlanner(layout, router, witnessCount);
+    static Optional<ShardMap> planNextMap(ShardLayout layout, ShardRouter router, MoveSpace space, int witnessCount) {
+        space.expireMeasurements(layout.getVersion());
+        RebalancePlanner planner = new RebalancePlanner(layout, router, space, witnessCount);
         ShardMap.Builder map = layout.getMap().toBuilder().clearShards();
         layout.getMap().getShardsList().forEach(shard -> map.addAllShards(planner.advanceShard(shard)));
         if (map.getShardsList().equals(layout.getMap().getShardsList())) {
@@ -133,10 +140,11 @@ public final class RebalancePlanner {
         }
     }
 
-    /** The swap stops one voter, so it waits until all three vote. One may lack blobs, since only a move relieves a full disk. */
+    /** The swap stops one voter, so it waits until all three vote. One may lack blobs, since only a move relieves a full disk. A target that has reached its reserve drops its copy. */
     private void swapMember(MapShard shard, MapShard.Builder next) {
         if (!hasState(shard.getIncoming(), State.ACTIVE)
-                || placement.hasOtherTimedOutMember(shard, shard.getMovingPosition())) {
+                || placement.hasOtherTimedOutMember(shard, shard.getMovingPosition())
+                || space.findFreeBytes(shard.getIncoming().getNode()).equals(OptionalLong.of(0))) {
             next.clearMove().clearMovingPosition();
         } else if (fetchTargetStatus(shard).getRestored() && canSpareMovingMember(shard)) {
             next.setDeparting(shard.getMembers(shard.getMovingPosition()))
@@ -202,7 +210,9 @@ public final class RebalancePlanner {
                     && shards.stream()
                             .allMatch(shard ->
                                     Shards.findReplica(shard, node.getIndex()).isEmpty())) {
-                node.setState(State.REMOVED);
+                node.setState(State.REMOVED)
+                        .setTimedOut(node.getTimedOut() && !node.getRemovalRequested())
+                        .clearRemovalRequested();
             }
         }
     }

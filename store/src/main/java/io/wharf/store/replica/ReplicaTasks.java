@@ -78,7 +78,7 @@ public final class ReplicaTasks {
     /** Starts the tasks of the replica's role. A departing replica has none. */
     void startTasks(Settings settings, BooleanSupplier acceptsDataLoss) {
         ShardClient shard = new ShardClient(router, replica.getShard(), 0);
-        Handover handover = new Handover(shard, replica, nodeIndex);
+        Handover handover = new Handover(shard, replica, replicas);
         if (replica.isIncoming(nodeIndex)) {
             startTask("copy", handover::copyInAdvance, () -> RECOVERY_INTERVAL);
         } else if (!replica.isDeparting(nodeIndex)) {

@@ -1,5 +1,7 @@
 package io.wharf.store.replica;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.wharf.store.proto.MapNode.State;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.protocol.ShardLayout;
@@ -9,8 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which shards to split and where to put replicas, so that each shard spans as many zones as possible, and then the active nodes hold equally many slots. */
 final class ShardPlacement {
@@ -31,7 +35,19 @@ final class ShardPlacement {
 
     private final Set<Integer> movingShardIndexes = new HashSet<>();
 
+    /** The shards that are moving to each node. Their whole size counts as still to be copied. */
+    private final ListMultimap<Integer, MapShard> incomingShards = ArrayListMultimap.create();
+
+    private final @Nullable MoveSpace space;
+
+    /** Ignores the free space of the nodes. */
     ShardPlacement(ShardLayout layout) {
+        this(layout, null);
+    }
+
+    /** With {@code space}, a node becomes a target only if the shard fits above its reserve. */
+    ShardPlacement(ShardLayout layout, @Nullable MoveSpace space) {
+        this.space = space;
         this.layout = layout;
         this.activeNodes = layout.listNodes(State.ACTIVE);
         for (int index = 0; index < layout.getMap().getShardsCount(); index++) {
@@ -40,6 +56,7 @@ final class ShardPlacement {
             if (Shards.isMoving(shard)) {
                 movingShardIndexes.add(index);
                 busyNodes.add(Shards.getMoveTarget(shard));
+                incomingShards.put(Shards.getMoveTarget(shard), shard);
                 Shards.findMoveSource(shard).ifPresent(busyNodes::add);
             }
         }
@@ -53,8 +70,12 @@ final class ShardPlacement {
 
     /** Returns the best node to replace the member of {@code shard} at {@code position}, and counts the shard for it. */
     Optional<Integer> reserveReplacement(MapShard shard, int position) {
-        Optional<Integer> target = findTarget(shard, position);
-        target.ifPresent(node -> slotCounts.merge(node, shard.getSlotCount(), Integer::sum));
+        // A shard without a voter has no known size, and may need a third replica to recover.
+        Optional<Integer> target = findTargetWithSpace(shard, position);
+        target.ifPresent(node -> {
+            slotCounts.merge(node, shard.getSlotCount(), Integer::sum);
+            incomingShards.put(node, shard);
+        });
         return target;
     }
 
@@ -69,13 +90,17 @@ final class ShardPlacement {
             }
             for (int position = 0; position < ShardLayout.REPLICA_COUNT; position++) {
                 int source = shard.getMembers(position).getNode();
-                Optional<Integer> target = findTarget(shard, position).filter(node -> !busyNodes.contains(node));
+                Optional<Integer> target =
+                        listTargets(shard, position).stream().findFirst().filter(node -> !busyNodes.contains(node));
                 if ((busyNodes.contains(source) && !layout.isTimedOut(source))
                         || target.isEmpty()
-                        || hasOtherTimedOutMember(shard, position)) {
+                        || hasOtherTimedOutMember(shard, position)
+                        || computeGain(shard, position, target.get()) <= bestGain
+                        || (space != null && space.findRequiredBytes(shard).isEmpty())) {
                     continue;
                 }
-                int gain = computeGain(shard, position, target.get());
+                target = findTargetWithSpace(shard, position).filter(node -> !busyNodes.contains(node));
+                int gain = target.isPresent() ? computeGain(shard, position, target.get()) : 0;
                 if (gain > bestGain) {
                     bestGain = gain;
                     bestMove = new Move(index, position, target.get());
@@ -130,16 +155,40 @@ final class ShardPlacement {
                 : 0;
     }
 
-    private Optional<Integer> findTarget(MapShard shard, int position) {
+    /** Returns empty if a preferable node does not answer, so that a short outage does not change the placement. */
+    private Optional<Integer> findTargetWithSpace(MapShard shard, int position) {
+        for (int node : listTargets(shard, position)) {
+            if (space == null) {
+                return Optional.of(node);
+            }
+            OptionalLong freeBytes = space.findFreeBytes(node);
+            if (freeBytes.isEmpty()) {
+                break;
+            }
+            long requiredBytes = space.findRequiredBytes(shard).orElse(0);
+            for (MapShard incomingShard : incomingShards.get(node)) {
+                requiredBytes += space.findRequiredBytes(incomingShard).orElse(0);
+            }
+            if (requiredBytes <= freeBytes.getAsLong()) {
+                return Optional.of(node);
+            }
+            space.reportShortage(shard, node, requiredBytes);
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the nodes that could replace the member at {@code position}, the best one first. */
+    private List<Integer> listTargets(MapShard shard, int position) {
         List<Integer> members = Shards.listMemberNodes(shard);
         return activeNodes.stream()
                 .filter(node -> !members.contains(node))
-                .min(Comparator.comparing((Integer node) -> sharesZone(shard, position, node))
+                .sorted(Comparator.comparing((Integer node) -> sharesZone(shard, position, node))
                         .thenComparingInt(this::getSlotCount)
-                        .thenComparing(busyNodes::contains));
+                        .thenComparing(busyNodes::contains))
+                .toList();
     }
 
-    int getSlotCount(int node) {
+    private int getSlotCount(int node) {
         return slotCounts.getOrDefault(node, 0);
     }
 }

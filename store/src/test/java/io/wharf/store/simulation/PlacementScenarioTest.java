@@ -129,6 +129,40 @@ class PlacementScenarioTest extends ScenarioFixture {
         assertThat(getLayout(1).listNodes(State.ACTIVE)).hasSize(5);
     }
 
+    @Test
+    void replacesNodeWhoseDiskHangsAndTakesItBack() {
+        startNodes("aaaaa", 1);
+        nodes.get(0).stallDisk(loop.getTimeNanos() + Duration.ofSeconds(60).toNanos());
+        putKeys("after-", 20);
+
+        advanceTime(Duration.ofSeconds(45));
+
+        assertThat(getLayout(1).listNodes(State.REMOVED)).containsExactly(0);
+        awaitState(0, State.ACTIVE);
+        assertBlobsAreReadable();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void finishesRemovalOfSilentNode(boolean isRemovedAfterTimeout, boolean returnsDuringRemoval) {
+        startNodes("aaaaa", 1);
+        nodes.get(0).crashNode();
+        if (isRemovedAfterTimeout) {
+            awaitCondition(() -> getLayout(1).isTimedOut(0));
+        }
+
+        runClient(router -> new StoreMembership(router).removeNode(0, false));
+        awaitCondition(() -> returnsDuringRemoval
+                ? getLayout(1).isTimedOut(0)
+                : getLayout(1).listNodes(State.REMOVED).contains(0));
+        faults.startNode(0);
+
+        awaitState(0, State.REMOVED);
+        advanceTime(REPLACEMENT_DELAY);
+        assertThat(getLayout(1).listNodes(State.ACTIVE)).containsExactly(1, 2, 3);
+        assertBlobsAreReadable();
+    }
+
     /** {@code zones} has one letter for each storage node, and then for each witness. */
     private void startNodes(String zones, int witnessCount) {
         int nodeCount = zones.length() - witnessCount;

@@ -105,7 +105,6 @@ class RecoveryScenarioTest extends ScenarioFixture {
         startCluster(3, 5, 1);
         ByteString blob = ByteString.copyFrom(new byte[100_000]);
         runOnStore(store -> IntStream.range(0, 40).forEach(index -> store.putObject("blob-" + index, blob)));
-        nodes.get(3).getDisk().setFull(true);
         if (replacesLostNode) {
             crashAndExcludeNode(0);
         }
@@ -113,6 +112,9 @@ class RecoveryScenarioTest extends ScenarioFixture {
         if (replacesLostNode) {
             runClient(router -> new StoreMembership(router).removeNode(0, true));
         }
+        awaitCondition(() -> nodes.get(3).getMap().getShardsList().stream()
+                .anyMatch(replacesLostNode ? MapShard::hasRebuilding : MapShard::hasDeparting));
+        nodes.get(3).getDisk().setFull(true);
         advanceTime(Duration.ofSeconds(20));
         assertThat(nodes.get(1).getMap().getShardsList())
                 .anyMatch(replacesLostNode ? MapShard::hasRebuilding : MapShard::hasDeparting);

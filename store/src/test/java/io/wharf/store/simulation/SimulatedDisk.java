@@ -1,5 +1,6 @@
 package io.wharf.store.simulation;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.DiskUsage;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A node's durable state in memory. Every blob of the simulation is a single chunk that is read whole. */
 final class SimulatedDisk implements RowStore, BlobStore {
@@ -24,6 +26,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
     private final NavigableSet<ByteString> unreadableKeys = new TreeSet<>(Records.KEY_ORDER);
     private boolean full;
     private long freeBytes = Long.MAX_VALUE;
+    private long capacityBytes = Long.MAX_VALUE;
     private boolean admitsCompletions = true;
 
     SimulatedDisk copyBlobs() {
@@ -64,6 +67,24 @@ final class SimulatedDisk implements RowStore, BlobStore {
         admitsCompletions |= !full;
     }
 
+    /** Makes the disk full once its content has grown by {@code sizeBytes}. */
+    void limitGrowth(long sizeBytes) {
+        capacityBytes = getContentBytes() + sizeBytes;
+    }
+
+    /** Returns the size of the blobs and the inline content. */
+    long getContentBytes() {
+        return Stream.concat(
+                        blobs.values().stream(),
+                        Maps.filterKeys(rows, key -> key.byteAt(0) == CONTENT_ROW_KIND).values().stream())
+                .mapToLong(ByteString::size)
+                .sum();
+    }
+
+    private long getUnusedBytes() {
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : Math.max(0, capacityBytes - getContentBytes());
+    }
+
     /** Changes only what {@link #measureDiskUsage} reports. */
     void setFreeBytes(long freeBytes) {
         this.freeBytes = freeBytes;
@@ -74,7 +95,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
         return DiskUsage.newBuilder()
                 .setBlobBytes(
                         blobs.values().stream().mapToLong(ByteString::size).sum())
-                .setFreeBytes(full ? 0 : freeBytes)
+                .setFreeBytes(full ? 0 : Math.min(freeBytes, getUnusedBytes()))
                 .build();
     }
 
@@ -130,7 +151,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
 
     @Override
     public boolean hasSpace() {
-        return !full;
+        return !full && getUnusedBytes() > 0;
     }
 
     @Override

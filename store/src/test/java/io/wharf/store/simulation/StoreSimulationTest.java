@@ -29,7 +29,7 @@ class StoreSimulationTest {
             PlantedBug.NO_EXCLUSION_CHECK,
             618L,
             PlantedBug.NO_FINAL_COPY,
-            40L,
+            75L,
             PlantedBug.NO_VERSION_CHECK,
             84L,
             PlantedBug.NO_ATTESTATION,
