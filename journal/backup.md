@@ -16,7 +16,7 @@ None was built besides the chosen one, so these are reasons and not measurements
 | Copy the newest checkpoint, the log after it and their files, without a pin | Chosen. It reads only immutable objects, and needs no compute node |
 
 The collector can delete a file before it is copied, which happens only once the floor has passed the checkpoint. The backup then starts again from a newer
-checkpoint and skips the files that it has, so each attempt is shorter as long as it copies faster than the cluster writes.
+checkpoint and skips the files that it has, and pins that snapshot in an object of its own, without joining the cluster.
 
 A first sketch shared all keys between backups. But a restored cluster has the same database ids, and writes other entries into the same slots, so its backup
 would have found the original's entries "already present". Only keys with a random part are shared.

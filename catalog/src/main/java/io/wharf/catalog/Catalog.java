@@ -100,6 +100,7 @@ public final class Catalog {
 
     /** Applies {@code update} atomically. It may run again, also on its own result. */
     public void updateAccessPolicy(UnaryOperator<AccessPolicy> update) {
+        PolicyPause.awaitEnd(store);
         objects.updateValue(ACCESS_POLICY_KEY, AccessPolicy.class, AccessPolicy.EMPTY, update);
     }
 

@@ -91,13 +91,14 @@ public final class JsonObjects {
     }
 
     public static ByteString encodeValue(Object value) {
+        return encodeValue(value, value instanceof Versioned versioned ? versioned.getFormatVersion() : ClusterFormat.INITIAL_VERSION);
+    }
+
+    /** The releases that do not support {@code formatVersion} refuse the result. */
+    public static ByteString encodeValue(Object value, int formatVersion) {
         try {
             byte[] envelope = MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
-                    .put(
-                            "formatVersion",
-                            value instanceof Versioned versioned
-                                    ? versioned.getFormatVersion()
-                                    : ClusterFormat.INITIAL_VERSION)
+                    .put("formatVersion", formatVersion)
                     .putPOJO("value", value)
                     .put("writeId", UUID.randomUUID().toString()));
             ByteString fields = ByteString.copyFrom(envelope, 0, envelope.length - 1);

@@ -105,7 +105,10 @@ public final class Counters {
     }
 
     Generator.State readState(Generator generator) {
-        StoredBound reserved = readReservedRange(generator.counterId());
+        return computeState(generator, readReservedRange(generator.counterId()));
+    }
+
+    static Generator.State computeState(Generator generator, StoredBound reserved) {
         Reset origin = selectOrigin(generator, reserved.reset());
         return generator.advanceState(origin.state, reserved.limit() - origin.number);
     }

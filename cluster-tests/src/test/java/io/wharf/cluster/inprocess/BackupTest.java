@@ -1,5 +1,21 @@
 package io.wharf.cluster.inprocess;
 
+import org.junit.jupiter.api.Tag;
+import com.google.common.collect.Lists;
+import io.wharf.maintenance.collection.GarbageCollector;
+import java.time.Duration;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
+import java.util.Collections;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
+import io.wharf.commit.Generators;
+import io.wharf.data.SequenceDefinition;
+import io.wharf.data.Generator;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.wharf.common.ClusterFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -295,6 +311,97 @@ class BackupTest extends InProcessCluster {
 
         assertThat(verifyStorage().problems()).isEmpty();
         assertThat(writeBackup(source).databases()).hasSize(1);
+    }
+
+    @Test
+    void givesTheManifestTheFormatVersionOfTheCluster() throws IOException {
+        String key = "backups/" + writeBackup(source).name() + ".json";
+
+        assertThat(bucket.getObject(key).orElseThrow().content().toStringUtf8())
+                .startsWith("{\"formatVersion\":" + ClusterFormat.LATEST_VERSION + ",");
+    }
+
+    @Test
+    void refusesALocationWithABackupOfALaterRelease() {
+        bucket.putObject("backups/20300101T000000.000Z.json", ByteString.copyFromUtf8("{\"formatVersion\":999}"));
+
+        assertThatThrownBy(() -> writeBackup(source)).hasMessageContaining("install a newer release");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "100, false", "100, true"})
+    void holdsNoRowAboveASequenceThatIsLoweredAfterASnapshot(int resetCount, boolean changesPolicy) throws IOException {
+        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
+        try (InProcessEngine engine = new InProcessEngine(owner)) {
+            engine.executeString(DATABASE, "CREATE SEQUENCE ids");
+        }
+        Generator generator;
+        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
+            generator = Iterables.getOnlyElement(Iterables.filter(
+                            snapshot.getState().getCatalog().getRelations(), SequenceDefinition.class))
+                    .createGenerator();
+        }
+        Generators generators = counters.database.getGenerators();
+        NavigableMap<Long, Long> valuesByVersion = new ConcurrentSkipListMap<>();
+        Runnable lowerValue = () -> {
+            long value = 1_000_000 - 1000L * valuesByVersion.size();
+            valuesByVersion.put(counters.putCounter(1, value), value);
+            generators.setState(generator, new Generator.State(value, true));
+        };
+        lowerValue.run();
+        source.injectAlways(Operation.LIST, "/counters/", request -> {
+            if (valuesByVersion.size() <= resetCount) {
+                lowerValue.run();
+            }
+            if (changesPolicy) {
+                catalog.updateAccessPolicy(policy -> policy.putAccessList("group/" + valuesByVersion.size(), PRIVATE_LIST));
+            }
+            return request.get();
+        });
+
+        long version = writeBackup(source).databases().getFirst().version();
+
+        String key = openLog(counters).getCounterPrefix() + generator.counterId();
+        store.putObject(key, restoreNewestBackup().getObject(key).orElseThrow().content());
+        assertThat(generators.readState(generator).lastValue())
+                .isGreaterThanOrEqualTo(Objects.requireNonNull(valuesByVersion.floorEntry(version)).getValue());
+    }
+
+    @Test
+    @Tag("slow")
+    void finishesIfEachFileIsCollectedBeforeItsFirstRead() throws IOException {
+        GarbageCollector collector = new GarbageCollector(owner.service, Duration.ZERO);
+        String dataPrefix = openLog(counters).getDataPrefix();
+        Runnable replaceFiles = () -> {
+            List<String> earlierKeys = listKeys(dataPrefix);
+            counters.putCounter(1, 2);
+            counters.compactTable();
+            // These files are newer than the backup's snapshot, so no pin of it keeps them.
+            Set<String> newKeys = Set.copyOf(Sets.difference(Set.copyOf(listKeys(dataPrefix)), Set.copyOf(earlierKeys)));
+            counters.putCounter(1, 3);
+            counters.compactTable();
+            waitUntil(() -> {
+                collector.collectGarbage();
+                return Collections.disjoint(listKeys(dataPrefix), newKeys);
+            });
+        };
+        source.injectAlways(Operation.READ, dataPrefix, request -> {
+            synchronized (replaceFiles) {
+                replaceFiles.run();
+            }
+            return request.get();
+        });
+
+        BackupManifest manifest = writeBackup(source);
+
+        ObjectStore restored = restoreNewestBackup();
+        assertThat(new StorageVerifier(restored, createTableStorage(restored)).verifyCluster().problems()).isEmpty();
+        assertThat(bucket.listAllObjects("logs/")).filteredOn(object -> object.key().endsWith(".manifest")).hasSize(1);
+        List<String> copiedKeys = Lists.transform(manifest.listObjects(), BackupManifest.Copy::key);
+        waitUntil(() -> {
+            collector.collectGarbage();
+            return Collections.disjoint(listKeys(dataPrefix), copiedKeys);
+        });
     }
 
     private void runAfterSnapshot(Runnable action) {

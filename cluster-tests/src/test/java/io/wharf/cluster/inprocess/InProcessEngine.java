@@ -1,5 +1,6 @@
 package io.wharf.cluster.inprocess;
 
+import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -34,7 +35,7 @@ final class InProcessEngine implements AutoCloseable {
     void executeString(String databaseName, String sql) {
         assertThat(engine.findVerifier("admin")).isPresent();
         try (SqlSession session = engine.openSession(
-                "admin", databaseName, 1, Map.of(), Reflection.newProxy(SessionClient.class, (_, _, _) -> null))) {
+                "admin", databaseName, 1, Map.of(), Reflection.newProxy(SessionClient.class, (proxy, method, arguments) -> method.isDefault() ? InvocationHandler.invokeDefault(proxy, method, arguments) : null))) {
             for (SqlSession.ParsedStatement statement : session.parseStatements(sql)) {
                 var _ = session.executeStatement(session.prepareStatement(statement, List.of()), List.of(), false);
             }

@@ -43,6 +43,14 @@ class StorageVerifierTest extends InProcessCluster {
         assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
     }
 
+    @Test
+    void reportsADamagedLockTable() {
+        String key = openLog(startNode("ingest-0").createCounters(DATABASE)).getLockTableKey();
+        store.putObject(key, ByteString.copyFromUtf8("{"));
+
+        assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {".parquet", "/checkpoints/"})
     void reportsUnreadableObjectsOfEachDatabase(String keyPart) {

@@ -59,8 +59,9 @@ record BackupIndex(BackupLocation location) {
                         key, ByteString.copyFrom(Files.readAllBytes(fetchFile(key, file))), BackupManifest.class));
     }
 
-    void writeManifest(BackupManifest manifest) {
-        writeContent(MANIFEST_PREFIX + manifest.name() + MANIFEST_SUFFIX, JsonObjects.encodeValue(manifest));
+    /** {@code formatVersion} is that of the cluster. A backup has no topology, which otherwise keeps earlier releases from its objects. */
+    void writeManifest(BackupManifest manifest, int formatVersion) {
+        writeContent(MANIFEST_PREFIX + manifest.name() + MANIFEST_SUFFIX, JsonObjects.encodeValue(manifest, formatVersion));
     }
 
     /** Throws 55000 if the newest intact manifest is not one of the cluster with {@code identity} and {@code topology}. */
@@ -69,7 +70,11 @@ record BackupIndex(BackupLocation location) {
             BackupManifest manifest;
             try {
                 manifest = readManifest(name);
-            } catch (WharfException _) {
+            } catch (WharfException exception) {
+                // A manifest of a later format is intact, and belongs to another cluster.
+                if (exception.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                    throw exception;
+                }
                 continue;
             }
             boolean isRestored = identity.isPresent() && identity.get().state() != ClusterIdentity.State.CREATED;

@@ -1,12 +1,17 @@
 package io.wharf.maintenance.backup;
 
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.HashMap;
+import io.wharf.maintenance.collection.BackupPins;
+import io.wharf.commit.log.LogFollower;
+import io.wharf.commit.CounterSnapshot;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.DatabaseRecord;
-import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.Checkpoints;
@@ -39,16 +44,17 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one backup. It only reads the cluster, and pins nothing: if the collector overtakes it, it continues from a newer
- * checkpoint, whose files it mostly has. See journal/backup.md.
+ * Writes one backup. It only reads the cluster, unless the collector overtakes it: then it pins a newer snapshot, whose files it
+ * mostly has. See journal/backup.md.
  */
 public final class BackupWriter {
     private static final int MAX_PASS_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 20;
+
+    private record Snapshot(LogHead head, CounterSnapshot counters) {}
 
     private final ObjectStore store;
     private final TableStorage tableStorage;
@@ -58,6 +64,9 @@ public final class BackupWriter {
 
     /** The decision ids in the copied snapshots. */
     private final Set<String> decisionIds = new HashSet<>();
+
+    /** The counters that were read last, by database prefix. */
+    private final Map<String, CounterSnapshot> lastCounters = new HashMap<>();
 
     /** Checkpoints and counters are not shared between backups. */
     private final String privatePrefix = "logs/" + UUID.randomUUID() + "/";
@@ -111,55 +120,70 @@ public final class BackupWriter {
                 databases,
                 identity.map(ClusterIdentity::id).orElse(null));
         index.checkCluster(identity, topology);
-        index.writeManifest(manifest);
+        // The version never decreases, so it covers the features of all snapshots.
+        index.writeManifest(manifest, catalog.readTopology().formatVersion());
         return manifest;
     }
 
     /** Replaces {@code databases} with their versions of one moment, and returns the policy of that moment. */
     private AccessPolicy copyConsistentCut(Catalog catalog, List<BackupManifest.Database> databases) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            ClusterCut cut = ClusterCut.readCut(
-                    store,
-                    catalog,
-                    databases.stream()
-                            .collect(Collectors.toMap(BackupManifest.Database::id, BackupManifest.Database::version)));
-            try {
-                Map<String, BackupManifest.Database> copiesById =
-                        Maps.uniqueIndex(databases, BackupManifest.Database::id);
-                List<BackupManifest.Database> copies = cut.databasesById().values().stream()
-                        .flatMap(target ->
-                                advanceCopy(copiesById.get(target.record().id()), target).stream())
+        Map<String, BackupManifest.Database> copiesById = Maps.uniqueIndex(databases, BackupManifest.Database::id);
+        Map<String, Long> copiedVersions = Maps.transformValues(copiesById, BackupManifest.Database::version);
+        int failureCount = 0;
+        for (int cutCount = 1; ; cutCount++) {
+            ClusterCut cut = ClusterCut.readCut(store, catalog, copiedVersions);
+            Map<String, Long> changedVersions = Map.copyOf(Maps.filterEntries(
+                    Maps.transformValues(cut.databasesById(), ClusterCut.Database::version),
+                    entry -> !entry.getValue().equals(copiedVersions.get(entry.getKey()))));
+            try (BackupPins pins = new BackupPins(store)) {
+                pins.setVersions(failureCount > 0 ? changedVersions : Map.of());
+                Map<String, CounterSnapshot> earlierCounters = Map.copyOf(lastCounters);
+                boolean hasReset = false;
+                for (String id : changedVersions.keySet()) {
+                    ManifestLog log = new ManifestLog(store, id);
+                    hasReset |= readCounters(log).hasResetSince(earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY));
+                }
+                if (hasReset && cutCount < MAX_PASS_COUNT) {
+                    continue;
+                }
+                // No pin keeps the log, so all versions are read before the first is copied.
+                Map<String, Snapshot> snapshots = Maps.toMap(changedVersions.keySet(), id -> {
+                    ManifestLog log = new ManifestLog(store, id);
+                    return createSnapshot(
+                            log,
+                            new HistoryReader(log, tableStorage).readVersion(Objects.requireNonNull(changedVersions.get(id))),
+                            earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY));
+                });
+                List<BackupManifest.Database> copies = cut.databasesById().entrySet().stream()
+                        .flatMap(target -> advanceCopy(copiesById.get(target.getKey()), target.getValue(), snapshots.get(target.getKey())).stream())
                         .toList();
                 databases.clear();
                 databases.addAll(copies);
                 return cut.policy();
             } catch (WharfException exception) {
                 // The objects of the cut may have been collected.
-                if (attemptCount == MAX_PASS_COUNT) {
+                if (++failureCount == MAX_PASS_COUNT) {
                     throw exception;
                 }
             }
         }
     }
 
-    /** Returns empty if the database was dropped during the cut. {@code copy} is null if it is new. */
+    /** Returns empty if the database was dropped during the cut. {@code copy} is null if it is new, and {@code snapshot} if it is unchanged. */
     private Optional<BackupManifest.Database> advanceCopy(
-            BackupManifest.@Nullable Database copy, ClusterCut.Database target) {
+            BackupManifest.@Nullable Database copy, ClusterCut.Database target, @Nullable Snapshot snapshot) {
         DatabaseRecord database = target.record();
-        if (copy != null && target.version() == copy.version()) {
-            return Optional.of(new BackupManifest.Database(
-                    copy.id(),
-                    copy.name(),
-                    database.preferredGroup(),
-                    copy.version(),
-                    copy.epoch(),
-                    copy.root().withRetention(getRetention(target.root())),
-                    copy.objects()));
+        if (snapshot != null) {
+            return copySnapshot(database, target.root(), snapshot);
         }
-        ManifestLog log = new ManifestLog(store, database.id());
-        return Optional.of(new HistoryReader(log, tableStorage).readVersion(target.version()))
-                .filter(head -> !head.isDropped())
-                .map(head -> copySnapshot(database, log, target.root(), head));
+        return Optional.of(new BackupManifest.Database(
+                Objects.requireNonNull(copy).id(),
+                copy.name(),
+                database.preferredGroup(),
+                copy.version(),
+                copy.epoch(),
+                copy.root().withRetention(getRetention(target.root())),
+                copy.objects()));
     }
 
     private static @Nullable Duration getRetention(LogRoot root) {
@@ -188,10 +212,10 @@ public final class BackupWriter {
         ManifestLog log = new ManifestLog(store, database.id());
         for (int attemptCount = 1; ; attemptCount++) {
             LogRoot root = log.readRoot();
-            try {
-                return Optional.of(StorageVerifier.replayWholeLog(log, tableStorage))
-                        .filter(head -> !head.isDropped())
-                        .map(head -> copySnapshot(database, log, root, head));
+            try (BackupPins pins = new BackupPins(store)) {
+                Snapshot snapshot = readSnapshot(log);
+                pins.setVersions(attemptCount > 1 ? Map.of(database.id(), snapshot.head().getVersion()) : Map.of());
+                return copySnapshot(database, root, snapshot);
             } catch (WharfException exception) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root)) {
                     throw exception;
@@ -204,38 +228,72 @@ public final class BackupWriter {
         return log.readRoot().mayHaveTrimmed(root.checkpointVersion() + 1);
     }
 
-    private BackupManifest.Database copySnapshot(DatabaseRecord database, ManifestLog log, LogRoot root, LogHead head) {
+    /** Returns the newest head, and counters that exceed every value in it. It repeats the read if a {@code setval} may have followed the head. */
+    private Snapshot readSnapshot(ManifestLog log) {
+        LogFollower follower = new LogFollower(log, tableStorage);
+        LogHead head = StorageVerifier.replayWholeLog(follower);
+        CounterSnapshot earlier = CounterSnapshot.EMPTY;
+        for (int passCount = 1; ; passCount++) {
+            CounterSnapshot counters = readCounters(log);
+            if (!counters.hasResetSince(earlier) || passCount == MAX_PASS_COUNT) {
+                return createSnapshot(log, head, earlier);
+            }
+            follower.readToEnd();
+            head = follower.getHead();
+            earlier = counters;
+        }
+    }
+
+    private CounterSnapshot readCounters(ManifestLog log) {
+        CounterSnapshot counters = CounterSnapshot.readSnapshot(log);
+        lastCounters.put(log.getDatabasePrefix(), counters);
+        return counters;
+    }
+
+    /** {@code head} was current at some time between the read of {@code earlierCounters} and the last {@link #readCounters}. */
+    private Snapshot createSnapshot(ManifestLog log, LogHead head, CounterSnapshot earlierCounters) {
+        return new Snapshot(
+                head,
+                Objects.requireNonNull(lastCounters.get(log.getDatabasePrefix())).revertBackwardResets(earlierCounters, log, head.state()));
+    }
+
+    /** Returns empty if the database has been dropped. */
+    private Optional<BackupManifest.Database> copySnapshot(DatabaseRecord database, LogRoot root, Snapshot snapshot) {
+        LogHead head = snapshot.head();
+        if (head.isDropped()) {
+            return Optional.empty();
+        }
         long version = head.getVersion();
-        List<Copy> objects = Collections.synchronizedList(new ArrayList<>());
+        // Only the files can be collected, and the newest mostly are first. A later attempt reuses them, but nothing else.
+        List<Copy> objects = Collections.synchronizedList(new ArrayList<>(Transfers.runTransfers(
+                head.state().listObjects().stream()
+                        .distinct()
+                        .sorted(Comparator.comparingLong(object -> -ManifestLog.findKeyVersion(object.getKey()).orElse(0)))
+                        .toList(),
+                this::copySharedObject)));
         // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
         // since.
         String checkpointKey = version == 0
                 ? ""
                 : Checkpoints.exportCheckpoint(
-                        log,
+                        new ManifestLog(store, database.id()),
                         head,
-                        (key, content) -> objects.add(Transfers.runTransfer(
-                                key, (_, file) -> storePrivateFile(key, Files.write(file, content.toByteArray())))));
-        // The counters are read after the head, so that they exceed every value in it.
+                        (key, content) -> objects.add(Transfers.runTransfer(key, (_, file) -> storePrivateObject(key, content, file))));
         objects.addAll(Transfers.runTransfers(
-                Stream.of(log.getCounterPrefix(), log.getCounterBoundPrefix())
-                        .flatMap(prefix -> store.listAllObjects(prefix).stream())
-                        .filter(object -> !object.key().endsWith("/"))
-                        .toList(),
-                this::copyCounter));
-        objects.addAll(Transfers.runTransfers(Set.copyOf(head.state().listObjects()), this::copySharedObject));
+                snapshot.counters().getContentsByKey().entrySet(),
+                (counter, file) -> storePrivateObject(counter.getKey(), counter.getValue(), file)));
         Optional.ofNullable(PendingPolicy.findDecisionId(head.state().getCatalog()))
                 .ifPresent(decisionIds::add);
         LogRoot copiedRoot =
                 new LogRoot(version, checkpointKey, version, version, false, null).withRetention(getRetention(root));
-        return new BackupManifest.Database(
+        return Optional.of(new BackupManifest.Database(
                 database.id(),
                 database.name(),
                 database.preferredGroup(),
                 head.getVersion(),
                 head.epoch(),
                 copiedRoot,
-                objects);
+                objects));
     }
 
     private Copy copySharedObject(ObjectReference reference, Path file) throws IOException {
@@ -251,15 +309,8 @@ public final class BackupWriter {
         return object;
     }
 
-    /** Decodes the counter first, since the backup's own checksum would hide its damage. */
-    private Copy copyCounter(ObjectStore.ObjectSummary counter, Path file) throws IOException {
-        String key = counter.key();
-        var _ = JsonObjects.decodeValue(
-                key, ByteString.copyFrom(Files.readAllBytes(downloadObject(key, file))), Object.class);
-        return storePrivateFile(key, file);
-    }
-
-    private Copy storePrivateFile(String key, Path file) throws IOException {
+    private Copy storePrivateObject(String key, ByteString content, Path file) throws IOException {
+        Files.write(file, content.toByteArray());
         Copy object = new Copy(key, privatePrefix + key, Files.size(file), Transfers.computeChecksum(file));
         storeFile(object, file);
         return object;
@@ -281,6 +332,6 @@ public final class BackupWriter {
         return new WharfException(
                 SqlState.SNAPSHOT_TOO_OLD,
                 key
-                        + " is missing from storage; check the cluster with wharf verify, and raise history_retention if the backup is slower than the writes");
+                        + " is missing from storage; check the cluster with wharf verify");
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.maintenance.backup;
 
+import io.wharf.catalog.PolicyPause;
 import com.google.common.base.Stopwatch;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
@@ -24,6 +25,12 @@ import java.util.stream.LongStream;
 /** An access policy, and a version and the settings that each database had while that policy was current. */
 record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    /** After this time without a cut, changes of the policy are asked to wait. */
+    private static final Duration PAUSE_DELAY = Duration.ofSeconds(10);
+
+    /** A pause covers an attempt that overlaps a change in flight, and the next one. */
+    private static final int PAUSED_ATTEMPT_COUNT = 4;
+
     private static final int MAX_CONCURRENT_DATABASE_COUNT = 32;
     private static final int GROWING_LOG_PROBE_COUNT = 16;
 
@@ -33,9 +40,16 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
 
     /** Reads all live databases. {@code knownVersions} has a durable version for the id of each that is already known. */
     static ClusterCut readCut(ObjectStore store, Catalog catalog, Map<String, Long> knownVersions) {
+        try (PolicyPause pause = new PolicyPause(store)) {
+            return readCut(store, catalog, knownVersions, pause);
+        }
+    }
+
+    private static ClusterCut readCut(ObjectStore store, Catalog catalog, Map<String, Long> knownVersions, PolicyPause pause) {
         Map<String, Long> versions = new ConcurrentHashMap<>(knownVersions);
         Stopwatch stopwatch = Stopwatch.createStarted();
         do {
+            Stopwatch attempt = Stopwatch.createStarted();
             AccessPolicy policy = catalog.readAccessPolicy();
             // Each sequential request before the second read of the policy lengthens the pause that a cut needs.
             CompletableFuture<Topology> topologyRead =
@@ -59,6 +73,9 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
                 return new ClusterCut(policy, databases);
             }
             databases.forEach((id, database) -> versions.put(id, database.version()));
+            if (stopwatch.elapsed().compareTo(PAUSE_DELAY) >= 0) {
+                pause.requestPause(attempt.elapsed().multipliedBy(PAUSED_ATTEMPT_COUNT).plusSeconds(1));
+            }
         } while (stopwatch.elapsed().compareTo(TIMEOUT) < 0);
         throw new WharfException(
                 SqlState.SERIALIZATION_FAILURE,

@@ -74,7 +74,7 @@ public final class GarbageCollector {
         CommitEnvironment environment = commitService.getEnvironment();
         this.catalog = new Catalog(environment.store());
         this.catalogCollector = new CatalogCollector(catalog, environment.ticker());
-        this.pinReader = new PinReader(catalog, environment.ticker(), PIN_TIMEOUT);
+        this.pinReader = new PinReader(environment.store(), environment.ticker(), PIN_TIMEOUT);
     }
 
     /**

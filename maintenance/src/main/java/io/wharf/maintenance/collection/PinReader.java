@@ -1,5 +1,6 @@
 package io.wharf.maintenance.collection;
 
+import io.wharf.store.ObjectStore;
 import com.google.common.base.Ticker;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodePins;
@@ -10,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads every node's pins, and drops those that have stayed unrenewed for too long on this node's clock. */
+/** Reads the pins of every node and backup, and drops those that have stayed unrenewed for too long on this node's clock. */
 final class PinReader {
     /** A running node that was wrongly recorded as crashed registers again within this time, if it reaches storage. */
     private static final Duration CRASHED_NODE_PIN_TIMEOUT = Duration.ofSeconds(10);
@@ -18,13 +19,18 @@ final class PinReader {
     /** New pins, an eviction and a registration each restart the timeout. */
     private record Observation(long sequence, NodeRecord node, long sinceNanos) {}
 
+    private record BackupObservation(long sequence, long sinceNanos) {}
+
+    private final ObjectStore store;
     private final Catalog catalog;
     private final Ticker ticker;
     private final Duration pinTimeout;
     private final Map<String, Observation> observations = new HashMap<>();
+    private final Map<String, BackupObservation> backupObservations = new HashMap<>();
 
-    PinReader(Catalog catalog, Ticker ticker, Duration pinTimeout) {
-        this.catalog = catalog;
+    PinReader(ObjectStore store, Ticker ticker, Duration pinTimeout) {
+        this.store = store;
+        this.catalog = new Catalog(store);
         this.ticker = ticker;
         this.pinTimeout = pinTimeout;
     }
@@ -41,6 +47,26 @@ final class PinReader {
                         .ifPresent(livePins::add);
             }
         }
+        livePins.addAll(readBackupPins());
+        return livePins;
+    }
+
+    private List<NodePins> readBackupPins() {
+        long readStartNanos = ticker.read();
+        Map<String, NodePins> pinsByBackupId = BackupPins.readPins(store);
+        backupObservations.keySet().retainAll(pinsByBackupId.keySet());
+        List<NodePins> livePins = new ArrayList<>();
+        pinsByBackupId.forEach((backupId, pins) -> {
+            BackupObservation observation = backupObservations.merge(
+                    backupId,
+                    new BackupObservation(pins.sequence(), ticker.read()),
+                    (previous, current) -> previous.sequence() == current.sequence() ? previous : current);
+            if (readStartNanos - observation.sinceNanos() < pinTimeout.toNanos()) {
+                livePins.add(pins);
+            } else {
+                BackupPins.replacePins(store, backupId, null);
+            }
+        });
         return livePins;
     }
 

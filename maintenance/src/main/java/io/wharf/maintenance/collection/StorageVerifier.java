@@ -105,13 +105,18 @@ public final class StorageVerifier {
      * lies behind a gap, at which the replay stops as if the log ended.
      */
     public static LogHead replayWholeLog(ManifestLog log, TableStorage tableStorage) {
+        return replayWholeLog(new LogFollower(log, tableStorage));
+    }
+
+    /** Like {@link #replayWholeLog(ManifestLog, TableStorage)}, for a caller that continues to use the new {@code follower}. */
+    public static LogHead replayWholeLog(LogFollower follower) {
+        ManifestLog log = follower.getLog();
         String firstVersion = ManifestLog.formatVersion(log.readRoot().checkpointVersion());
         long lastListedVersion = Stream.of(log.getEntryPrefix(), log.getCheckpointPrefix())
                 .flatMap(prefix -> log.getStore().listAllObjects(prefix, prefix + firstVersion).stream())
                 .mapToLong(object -> ManifestLog.findKeyVersion(object.key()).orElse(0))
                 .max()
                 .orElse(0);
-        LogFollower follower = new LogFollower(log, tableStorage);
         follower.readToEnd();
         LogHead head = follower.getHead();
         if (!head.isDropped() && head.getVersion() < lastListedVersion) {
@@ -129,7 +134,7 @@ public final class StorageVerifier {
     }
 
     private List<String> listJsonKeys(ManifestLog log) {
-        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey(), log.getIcebergRegistryKey()));
+        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey()));
         for (String prefix : List.of(log.getCounterPrefix(), log.getCounterBoundPrefix(), log.getOutcomePrefix())) {
             store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
         }

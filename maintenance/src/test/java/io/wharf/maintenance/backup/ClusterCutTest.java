@@ -1,5 +1,10 @@
 package io.wharf.maintenance.backup;
 
+import org.junit.jupiter.api.Tag;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -45,6 +50,34 @@ class ClusterCutTest {
                 .singleElement()
                 .satisfies(database -> assertThat(database.version())
                         .isBetween(policyVersion, policyVersion + COMMITS_PER_POLICY_CHANGE));
+    }
+
+    @Test
+    @Tag("slow")
+    void readsACutIfThePolicyChangesWithoutAPause() {
+        ObjectStore slowStore = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+            Thread.sleep(REQUEST_LATENCY);
+            return method.invoke(store, arguments);
+        });
+        catalog.updateAccessPolicy(policy -> policy.recordChange("first"));
+        var _ = catalog.readAccessPolicy();
+        AtomicBoolean isFinished = new AtomicBoolean();
+        CompletableFuture<?> changes = CompletableFuture.runAsync(
+                () -> {
+                    while (!isFinished.get()) {
+                        String changeId = UUID.randomUUID().toString();
+                        catalog.updateAccessPolicy(policy -> policy.recordChange(changeId));
+                        LockSupport.parkNanos(1_000_000);
+                    }
+                },
+                Thread::startVirtualThread);
+        try {
+            assertThat(ClusterCut.readCut(slowStore, new Catalog(slowStore), Map.of()).databasesById()).isEmpty();
+        } finally {
+            isFinished.set(true);
+        }
+        changes.join();
+        assertThat(store.listAllObjects("catalog/backup")).isEmpty();
     }
 
     /** Fills the log up to {@code targetVersion}. The id of a policy change is the version that precedes it. */

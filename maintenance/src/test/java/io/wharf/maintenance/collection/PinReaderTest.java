@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class PinReaderTest {
     private static final NodePins PINS = new NodePins(1, Map.of("id", new NodePins.DatabasePins(5, List.of(3L))));
 
-    private final Catalog catalog = new Catalog(new InMemoryObjectStore());
+    private final InMemoryObjectStore store = new InMemoryObjectStore();
+    private final Catalog catalog = new Catalog(store);
     private final NodeRecord node = registerNode("ingest-0");
     private final NodeRecord watcher = registerNode("ingest-1");
     private long nowNanos;
@@ -28,7 +29,7 @@ class PinReaderTest {
             return nowNanos;
         }
     };
-    private final PinReader reader = new PinReader(catalog, ticker, GarbageCollector.PIN_TIMEOUT);
+    private final PinReader reader = new PinReader(store, ticker, GarbageCollector.PIN_TIMEOUT);
 
     @BeforeEach
     void publishPins() {
@@ -50,6 +51,18 @@ class PinReaderTest {
         assertThat(readPinsAfter(Duration.ofSeconds(20))).containsExactly(PINS);
         assertThat(readPinsAfter(Duration.ofSeconds(9))).containsExactly(PINS);
         assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
+    }
+
+    @Test
+    void removesThePinsOfABackupThatStopsRenewingThem() {
+        catalog.updateTopology(topology -> topology.stopNode(node));
+        try (BackupPins pins = new BackupPins(store)) {
+            pins.setVersions(Map.of("id", 3L));
+            assertThat(PinSet.combinePins(reader.readPins(), "id").heldVersions()).containsExactly(3L);
+            assertThat(readPinsAfter(GarbageCollector.PIN_TIMEOUT.minusSeconds(1))).hasSize(1);
+            assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
+            assertThat(BackupPins.readPins(store)).isEmpty();
+        }
     }
 
     @Test
