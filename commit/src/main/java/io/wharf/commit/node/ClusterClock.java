@@ -64,8 +64,13 @@ public final class ClusterClock {
 
     /** Returns whether the median replaces this node's wall clock. */
     public boolean isOutvoted() {
+        return measureErrorMicros() != 0;
+    }
+
+    /** Returns how far this node's wall clock is ahead of the median that replaces it, or 0 if none does. */
+    public long measureErrorMicros() {
         long localMicros = readLocalMicros();
-        return correctTime(localMicros).epochMicros() != localMicros;
+        return localMicros - correctTime(localMicros).epochMicros();
     }
 
     /** Reads the clocks of {@code store}. They count until a later call succeeds. */

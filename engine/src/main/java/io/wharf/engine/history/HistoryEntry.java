@@ -63,6 +63,10 @@ public record HistoryEntry(Key key, Usage usage) {
                     cpuMicros + other.cpuMicros);
         }
 
+        Usage shiftTimes(long offsetMicros) {
+            return new Usage(callCount, startMicros + offsetMicros, endMicros + offsetMicros, totalMicros, minMicros, maxMicros, rowCount, fetchedBytes, cpuMicros);
+        }
+
         Usage withCpuShare(double cpuMicrosPerMicro) {
             return new Usage(
                     callCount,

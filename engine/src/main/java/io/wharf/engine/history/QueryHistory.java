@@ -1,5 +1,6 @@
 package io.wharf.engine.history;
 
+import io.wharf.commit.node.ClusterClock;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
@@ -35,6 +36,7 @@ public final class QueryHistory implements AutoCloseable {
     private static final long MAX_ROW_COUNT = MemoryPool.HEAP.getHeapBytes() / 20_000;
 
     private final ObjectStore store;
+    private final ClusterClock clock;
     private final SegmentWriter statements;
     /** Its segments are small, because they are rewritten often. */
     private final SegmentWriter audit;
@@ -47,8 +49,9 @@ public final class QueryHistory implements AutoCloseable {
             Thread.ofPlatform().name("query-history").daemon().factory());
     private Map<Long, Long> cpuMicrosByProcess = Map.of();
 
-    public QueryHistory(ObjectStore store, String nodeId, String groupName) {
+    public QueryHistory(ObjectStore store, ClusterClock clock, String nodeId, String groupName) {
         this.store = store;
+        this.clock = clock;
         this.statements = new SegmentWriter(store, nodeId, groupName, Integer.MAX_VALUE);
         this.audit = new SegmentWriter(store, nodeId, groupName, MAX_AUDIT_ENTRY_COUNT);
     }
@@ -59,7 +62,7 @@ public final class QueryHistory implements AutoCloseable {
         scheduleTask(() -> flushEntries(false), AUDIT_INTERVAL, AUDIT_INTERVAL);
         scheduleTask(() -> flushEntries(true), STATEMENT_INTERVAL, STATEMENT_INTERVAL);
         scheduleTask(
-                () -> deleteSegments(Instant.now().minus(retention)), STATEMENT_INTERVAL, HistorySegment.MAX_DURATION);
+                () -> deleteExpiredSegments(retention), STATEMENT_INTERVAL, HistorySegment.MAX_DURATION);
     }
 
     private void scheduleTask(Runnable task, Duration delay, Duration interval) {
@@ -83,7 +86,7 @@ public final class QueryHistory implements AutoCloseable {
     /** Returns the rows of {@code wharf_query_history} that ended within {@code window}, and whose role {@code viewer} acts as. */
     public List<Map<String, Object>> listRows(Principal viewer, Duration window) {
         flushEntries(true);
-        Instant start = Instant.now().minus(window);
+        Instant start = toInstant(clock.readTime().getEarliestMicros()).minus(window);
         long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, start);
         readLock.lock();
         try {
@@ -118,6 +121,15 @@ public final class QueryHistory implements AutoCloseable {
         }
     }
 
+    /** Deletes the segments that are older than {@code retention} by every clock that may be right. */
+    public void deleteExpiredSegments(Duration retention) {
+        deleteSegments(toInstant(clock.readTime().getEarliestMicros()).minus(retention));
+    }
+
+    private static Instant toInstant(long epochMicros) {
+        return Instant.EPOCH.plus(epochMicros, ChronoUnit.MICROS);
+    }
+
     /** Deletes the segments that ended before {@code time}. */
     public void deleteSegments(Instant time) {
         String endKey = HistorySegment.formatKeyPrefix(time.minus(HistorySegment.MAX_DURATION));
@@ -130,9 +142,12 @@ public final class QueryHistory implements AutoCloseable {
     private void flushEntries(boolean includesStatements) {
         flushLock.lock();
         try {
-            audit.flushEntries(Instant.now(), 0);
+            // A segment expires by the time in its key, which therefore must not be early.
+            Instant now = toInstant(clock.readTime().getLatestMicros());
+            long clockErrorMicros = clock.measureErrorMicros();
+            audit.flushEntries(now, clockErrorMicros, 0);
             if (includesStatements) {
-                statements.flushEntries(Instant.now(), measureCpuMicros());
+                statements.flushEntries(now, clockErrorMicros, measureCpuMicros());
             }
         } finally {
             flushLock.unlock();

@@ -52,8 +52,8 @@ final class SegmentWriter {
         }
     }
 
-    /** Divides {@code cpuMicros} among the new entries by their durations. After a failure, the next call stores them. */
-    void flushEntries(Instant now, long cpuMicros) {
+    /** Divides {@code cpuMicros} among the new entries by their durations, and subtracts {@code clockErrorMicros} from their times. After a failure, the next call stores them. */
+    void flushEntries(Instant now, long clockErrorMicros, long cpuMicros) {
         storeSegment();
         if (pendingEntries.isEmpty()) {
             return;
@@ -75,7 +75,7 @@ final class SegmentWriter {
                                         .mapToLong(entry -> entry.usage().totalMicros())
                                         .sum()));
         entries.forEach(entry ->
-                segmentEntries.merge(entry.key(), entry.usage().withCpuShare(cpuShare), HistoryEntry.Usage::addUsage));
+                segmentEntries.merge(entry.key(), entry.usage().withCpuShare(cpuShare).shiftTimes(-clockErrorMicros), HistoryEntry.Usage::addUsage));
         isStored = false;
         storeSegment();
     }
