@@ -53,6 +53,18 @@ public final class NodeChooser {
         return choice.node();
     }
 
+    /** Returns the up nodes of the preferred group of {@code database}, beginning with the one that {@link #createForGroup} chooses. */
+    public static List<NodeRecord> rankOwners(Topology topology, DatabaseRecord database) {
+        return topology.getUpNodes().stream()
+                .filter(node -> node.getGroupName().equals(database.preferredGroup()))
+                .sorted(orderNodes(database.id() + '/').reversed())
+                .toList();
+    }
+
+    private static Comparator<NodeRecord> orderNodes(String prefix) {
+        return Comparator.comparingLong(node -> Topology.hashText(prefix + node.getNodeId()));
+    }
+
     private boolean changesCandidates(Lease oldLease, Lease newLease) {
         return !oldLease.equals(newLease)
                 && (oldLease.groupName().equals(groupName)
@@ -82,6 +94,6 @@ public final class NodeChooser {
         return new Choice(
                 lease,
                 nodes.filter(node -> !(choosesRelays && lease.isHeldBy(node)))
-                        .max(Comparator.comparingLong(node -> Topology.hashText(prefix + node.getNodeId()))));
+                        .max(orderNodes(prefix)));
     }
 }

@@ -416,7 +416,7 @@ public final class CommitService implements AutoCloseable {
     public void setOwnerGroup(String databaseName, String groupName) {
         DatabaseRecord record = readDatabase(databaseName);
         String id = record.id();
-        var _ = chooseOwner(record.withPreferredGroup(groupName));
+        var _ = listOwnerCandidates(record.withPreferredGroup(groupName));
         changeTopology(
                 "ALTER DATABASE",
                 topology -> topology.updateDatabases(
@@ -424,12 +424,13 @@ public final class CommitService implements AutoCloseable {
         moveToPreferredGroup(id);
     }
 
-    private NodeRecord chooseOwner(DatabaseRecord database) {
-        return NodeChooser.createForGroup(database.preferredGroup())
-                .chooseNode(getTopology(), database)
-                .orElseThrow(() -> new WharfException(
-                        SqlState.UNDEFINED_OBJECT,
-                        "compute group \"%s\" has no running node".formatted(database.preferredGroup())));
+    private List<NodeRecord> listOwnerCandidates(DatabaseRecord database) {
+        List<NodeRecord> candidates = NodeChooser.rankOwners(getTopology(), database);
+        if (candidates.isEmpty()) {
+            throw new WharfException(
+                    SqlState.UNDEFINED_OBJECT, "compute group \"%s\" has no running node".formatted(database.preferredGroup()));
+        }
+        return candidates;
     }
 
     /** Waits until a node of its preferred group owns the database {@code id}, unless it has been dropped. */
@@ -439,23 +440,32 @@ public final class CommitService implements AutoCloseable {
         if (record == null || record.dropped()) {
             return;
         }
-        NodeRecord target = chooseOwner(record);
-        try {
-            node.peers()
-                    .callPeer(
-                            target,
-                            PeerMethod.ADOPT_DATABASE,
-                            ByteString.copyFromUtf8(id),
-                            LeaseTransfers.TAKEOVER_TIMEOUT)
-                    .join();
-        } catch (CompletionException e) {
-            throw new WharfException(
-                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                    "database \"%s\" now prefers group \"%s\", but node %s has not confirmed the takeover"
-                            .formatted(record.name(), record.preferredGroup(), target.getNodeId()),
-                    e);
+        long deadlineNanos = System.nanoTime() + LeaseTransfers.TAKEOVER_TIMEOUT.toNanos();
+        WharfException failure = new WharfException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "database \"%s\" now prefers group \"%s\", but no node of it has confirmed the takeover"
+                        .formatted(record.name(), record.preferredGroup()));
+        for (NodeRecord target : listOwnerCandidates(record)) {
+            try {
+                node.peers()
+                        .callPeer(target, PeerMethod.ADOPT_DATABASE, ByteString.copyFromUtf8(id), LeaseTransfers.TAKEOVER_TIMEOUT)
+                        .join();
+                // A draining node responds without taking the lease.
+                DatabaseRecord current = node.membership().refreshTopology(Duration.ZERO).databases().get(id);
+                if (current == null
+                        || current.dropped()
+                        || !current.preferredGroup().equals(record.preferredGroup())
+                        || current.lease().groupName().equals(record.preferredGroup())) {
+                    return;
+                }
+            } catch (CompletionException e) {
+                failure.addSuppressed(e);
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                break;
+            }
         }
-        node.membership().refreshTopology(Duration.ZERO);
+        throw failure;
     }
 
     /** Finishes the commits in flight, hands this node's leases to another node, and leaves the cluster. */

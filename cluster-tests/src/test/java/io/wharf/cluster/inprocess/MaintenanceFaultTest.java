@@ -1,5 +1,7 @@
 package io.wharf.cluster.inprocess;
 
+import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.PinnedSnapshot;
@@ -76,6 +78,30 @@ class MaintenanceFaultTest extends InProcessCluster {
             Files.delete(objectDirectory);
             maintainer.advanceClock(Duration.ofMinutes(1));
             waitUntil(() -> !maintenance.hasDiskFailure());
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void anotherNodeFlushesIfTheMaintenanceNodeReachesOnlyOneOfTwoOwners() {
+        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofMillis(500), Duration.ofMillis(500)));
+        CounterTable unreachableTable = startNode("ingest-0").createCounters(DATABASE);
+        InProcessNode otherOwner = startNode("etl-0");
+        CounterTable reachableTable = otherOwner.createCounters("other");
+        InProcessNode maintainer = startNode("maintenance-0");
+        waitUntil(() -> otherOwner.service.getTopology().getUpNodes().size() == 3);
+        network.cutLink("maintenance-0", "ingest-0");
+        unreachableTable.putRange(0, ROW_COUNT, 1);
+        unreachableTable.sealTail();
+
+        try (MaintenanceService _ = MaintenanceService.start(otherOwner.service);
+                MaintenanceService _ = MaintenanceService.start(maintainer.service)) {
+            await().atMost(TIMEOUT.multipliedBy(2)).ignoreExceptions().until(() -> {
+                reachableTable.putRange(0, ROW_COUNT, 1);
+                reachableTable.sealTail();
+                maintainer.advanceClock(Duration.ofMillis(300));
+                return readTailBytes(unreachableTable) == 0;
+            });
         }
     }
 

@@ -1,5 +1,15 @@
 package io.wharf.cluster.inprocess;
 
+import com.google.protobuf.ByteString;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
+import io.wharf.common.rpc.RpcException;
+import io.wharf.commit.node.PeerMethod;
+import io.wharf.commit.node.PeerInterceptor;
+import io.wharf.commit.node.CommitEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,5 +45,46 @@ class NodeStartTest extends InProcessCluster {
                 .hasMessageContaining("ingest-0 runs an earlier release");
         earlier.killNode();
         waitUntilAsserted(() -> RegistrationCheck.checkNoEarlierRelease(store, AUTOMATIC_FAILOVER));
+    }
+
+    @Test
+    void evictsNoNodeThatRefusesConnectionsButRenewsItsLeases() {
+        InProcessNode running = startNode("ingest-0");
+        running.createCounters(DATABASE);
+        CommitEnvironment base = running.service.getEnvironment();
+        CommitOptions options = base.options();
+        CommitEnvironment environment = new CommitEnvironment(
+                store,
+                base.tableStorage(),
+                base.transport(),
+                new CommitOptions(
+                        Duration.ofSeconds(5),
+                        options.failureTimeout(),
+                        options.stabilityPeriod(),
+                        options.responseTimeout(),
+                        options.resolutionTimeout(),
+                        options.announcementTimeout(),
+                        options.checkpointInterval(),
+                        options.maxTailBytes()),
+                base.ticker(),
+                base.clock(),
+                new PeerInterceptor() {
+                    @Override
+                    public CompletableFuture<ByteString> interceptCall(
+                            String targetNodeId, PeerMethod method, Duration timeout, Supplier<CompletableFuture<ByteString>> call) {
+                        return CompletableFuture.failedFuture(
+                                new RpcException(RpcException.Reason.CONNECTION_REFUSED, false, "injected"));
+                    }
+
+                    @Override
+                    public boolean acceptsPush(String sourceNodeId) {
+                        return false;
+                    }
+                });
+        NodeRecord expectedRecord = running.service.getNode();
+
+        RegistrationCheck.evictUnconfirmedNodes(new NodeAddress("ingest-1", "ingest", "127.0.0.1", 0, 0), environment);
+
+        assertThat(catalog.readTopology().isUp(expectedRecord)).isTrue();
     }
 }

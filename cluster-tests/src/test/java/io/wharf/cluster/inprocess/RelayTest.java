@@ -1,5 +1,7 @@
 package io.wharf.cluster.inprocess;
 
+import io.wharf.table.write.Workspace;
+import io.wharf.commit.PinnedSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -131,6 +133,28 @@ class RelayTest extends InProcessCluster {
         writer.putRange(0, CounterTable.BULK_ROW_COUNT, 1);
 
         assertThat(prefetchedNodeIds).hasSize(READER_COUNT);
+    }
+
+    @Test
+    void decidesTheCommitOfASubscriberWhoseHeadIsBelowTheFloor() {
+        network.cutLink(owner.nodeId, relay.nodeId);
+        InProcessNode subscriber = subscribers.getFirst();
+        CounterTable atSubscriber = readers.get(subscriber);
+        try (PinnedSnapshot snapshot = atSubscriber.acquireSnapshot()) {
+            Workspace workspace = CounterTable.stageRange(snapshot, 100, 1, 1);
+            subscriber.store.injectAlways(Operation.READ, "/manifests/", FaultyStore.LOSE_REQUEST);
+            writer.putCounter(1, 1);
+            trimLog(owner, writer, writer.putCounter(1, 2));
+            subscriber.store.clearFaults();
+            advanceClocks(Duration.ofSeconds(3));
+            network.injectOnce(subscriber.nodeId, call -> call.get().thenCompose(_ -> FaultyNetwork.createLostConnection()));
+
+            atSubscriber.commitWorkspace(workspace);
+        }
+
+        try (PinnedSnapshot snapshot = writer.database.acquireSnapshot(0, true)) {
+            assertThat(writer.readCounters(snapshot)).containsEntry(100L, 1L);
+        }
     }
 
     private void awaitOneOwnerSubscriber() {

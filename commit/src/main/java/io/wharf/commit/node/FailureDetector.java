@@ -57,7 +57,7 @@ public final class FailureDetector {
     private static final int MAX_CONCURRENT_READS = 32;
 
     /** A node that has refused every connection may be behind a firewall, so it must also miss this many heartbeats. */
-    private static final int MISSED_HEARTBEAT_COUNT = 3;
+    static final int MISSED_HEARTBEAT_COUNT = 3;
 
     /** A node that reports saturation may miss pings for this many failure timeouts. */
     private static final int SATURATION_TIMEOUT_FACTOR = 3;

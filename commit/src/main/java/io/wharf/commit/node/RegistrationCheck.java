@@ -61,7 +61,7 @@ public final class RegistrationCheck {
     }
 
     /**
-     * Blocks for at most the failure timeout. The record of {@code address} is left to its registration. The first node to register takes all
+     * Blocks for about the failure timeout at most. The record of {@code address} is left to its registration. The first node to register takes all
      * leases, so one whose group no database prefers waits for that timeout even if all others refuse connections.
      */
     public static void evictUnconfirmedNodes(NodeAddress address, CommitEnvironment environment) {
@@ -90,11 +90,16 @@ public final class RegistrationCheck {
                             }
                         });
             }
-            while ((!isPreferred || crashedNodes.size() < nodes.size())
-                    && environment.ticker().read() - deadlineNanos < 0) {
+            // A firewall refuses connections too, so the heartbeats must have stopped as well.
+            long minSilenceNanos = FailureDetector.MISSED_HEARTBEAT_COUNT * options.heartbeatInterval().toNanos();
+            nodes.forEach(node -> firstHeartbeats.put(node, catalog.findHeartbeat(node.getNodeId())));
+            long firstReadNanos = environment.ticker().read();
+            long silenceNanos = 0;
+            while (silenceNanos < minSilenceNanos
+                    || ((!isPreferred || crashedNodes.size() < nodes.size()) && environment.ticker().read() - deadlineNanos < 0)) {
+                silenceNanos = environment.ticker().read() - firstReadNanos;
                 for (NodeRecord node : nodes) {
-                    Optional<Heartbeat> heartbeat = catalog.findHeartbeat(node.getNodeId());
-                    if (!firstHeartbeats.computeIfAbsent(node, _ -> heartbeat).equals(heartbeat)) {
+                    if (!catalog.findHeartbeat(node.getNodeId()).equals(firstHeartbeats.get(node))) {
                         return;
                     }
                 }

@@ -42,6 +42,7 @@ public final class LeaseTransfers {
     private final LeaseBalancer balancer;
     private final LeaseOffers offers;
     private final CommitEnvironment environment;
+    private final Map<DatabaseRecord, Long> displacedSinceNanos = new ConcurrentHashMap<>();
     private volatile boolean warm;
     private volatile boolean leaving;
 
@@ -78,11 +79,12 @@ public final class LeaseTransfers {
         Predicate<DatabaseRecord> hasReachableHolder = database -> topology.findHolder(database.lease())
                 .map(holder -> pingResults.computeIfAbsent(holder, this::exchangePings))
                 .orElse(true);
+        displacedSinceNanos.keySet().removeIf(database -> !stable || !database.equals(topology.databases().get(database.id())));
         takeLeases(topology.getLiveDatabases().stream()
                 .filter(database -> owners.hasEnded(database)
                         || (stable
                                 && isDisplaced(database)
-                                && nodeChooser.chooseNode(topology, database).equals(Optional.of(self))
+                                && (nodeChooser.chooseNode(topology, database).equals(Optional.of(self)) || isOverdue(topology, database))
                                 && hasReachableHolder.test(database)))
                 .toList());
         if (stable) {
@@ -90,6 +92,15 @@ public final class LeaseTransfers {
                     .filter(hasReachableHolder)
                     .toList());
         }
+    }
+
+    /** Returns whether the nodes that rank before this one, which may be draining or cut off, have had their time to take {@code database}. */
+    private boolean isOverdue(Topology topology, DatabaseRecord database) {
+        long nowNanos = environment.ticker().read();
+        long elapsedNanos = nowNanos - displacedSinceNanos.computeIfAbsent(database, _ -> nowNanos);
+        long rankDelayNanos = 2 * environment.options().stabilityPeriod().toNanos();
+        return elapsedNanos >= rankDelayNanos
+                && elapsedNanos >= rankDelayNanos * NodeChooser.rankOwners(topology, database).indexOf(membership.getNode());
     }
 
     private boolean exchangePings(NodeRecord node) {

@@ -347,7 +347,7 @@ final class DatabaseCompactor {
                     progress.fullStorageDelayNanos =
                             Math.min(FULL_STORAGE_BACKOFF_FACTOR * delayNanos, MAX_FULL_STORAGE_DELAY.toNanos());
                 }
-                failures.recordFailure(exception);
+                failures.recordFailure(database.getId(), exception);
                 LOG.warn(
                         "{} in database {} failed and will be retried: {}",
                         kind,
@@ -438,6 +438,6 @@ final class DatabaseCompactor {
 
     private void commitChanges(TransactionChanges changes) {
         committedVersion.accumulateAndGet(database.commitMaintenance(changes), Math::max);
-        failures.clearCommitFailures();
+        failures.recordCommit(database.getId());
     }
 }

@@ -1,5 +1,7 @@
 package io.wharf.maintenance.compaction;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.base.Ticker;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.SqlState;
@@ -19,6 +21,12 @@ public final class RewriteFailures {
     /** Longer than a change of the owner takes. */
     private static final Duration UNREACHABLE_OWNER_TIMEOUT = Duration.ofSeconds(15);
 
+    /** A node that gets a database back within this time, and fails again, gives up without another timeout. */
+    private static final Duration FAILURE_PERIOD_RETENTION = Duration.ofMinutes(5);
+
+    /** The failed commits to one database since its last successful one. */
+    private record FailurePeriod(long firstNanos, long lastNanos) {}
+
     private final Ticker ticker;
     private final TableStorage tableStorage;
 
@@ -27,9 +35,7 @@ public final class RewriteFailures {
     private long diskFailureNanos;
     private boolean hasHeapFailure;
     private long heapFailureNanos;
-    private int commitFailureCount;
-    private long firstCommitFailureNanos;
-    private long lastCommitFailureNanos;
+    private final Map<String, FailurePeriod> periodsByDatabaseId = new HashMap<>();
 
     public RewriteFailures(CommitEnvironment environment) {
         this.ticker = environment.ticker();
@@ -43,8 +49,9 @@ public final class RewriteFailures {
     public synchronized boolean isFailing() {
         return hasDiskFailure()
                 || hasHeapFailure
-                || (commitFailureCount > 1
-                        && lastCommitFailureNanos - firstCommitFailureNanos > UNREACHABLE_OWNER_TIMEOUT.toNanos());
+                || periodsByDatabaseId.values().stream()
+                        .anyMatch(period -> period.lastNanos() - period.firstNanos() > UNREACHABLE_OWNER_TIMEOUT.toNanos()
+                                && ticker.read() - period.lastNanos() <= FAILURE_EXPIRY.toNanos());
     }
 
     /** Forgets old failures, but those of the disk only once it accepts files again. */
@@ -55,15 +62,17 @@ public final class RewriteFailures {
             if (isDiskUsable && ticker.read() - diskFailureNanos > FAILURE_EXPIRY.toNanos()) {
                 diskFailureCount = 0;
             }
-            if (ticker.read() - lastCommitFailureNanos > FAILURE_EXPIRY.toNanos()) {
-                clearCommitFailures();
-            }
+            periodsByDatabaseId.values().removeIf(period -> ticker.read() - period.lastNanos() > FAILURE_PERIOD_RETENTION.toNanos());
         }
     }
 
-    /** Call after a successful commit, and while storage is unavailable, which no other node could remedy. */
+    /** Call while storage is unavailable, which no other node could remedy. */
     public synchronized void clearCommitFailures() {
-        commitFailureCount = 0;
+        periodsByDatabaseId.clear();
+    }
+
+    synchronized void recordCommit(String databaseId) {
+        periodsByDatabaseId.remove(databaseId);
     }
 
     /** Call when a database of this node does not fit in its heap. */
@@ -72,16 +81,17 @@ public final class RewriteFailures {
         heapFailureNanos = ticker.read();
     }
 
-    synchronized void recordFailure(RuntimeException failure) {
+    synchronized void recordFailure(String databaseId, RuntimeException failure) {
         SqlState state = failure instanceof WharfException error ? error.getSqlState() : SqlState.INTERNAL_ERROR;
         if (state == SqlState.IO_ERROR || (state == SqlState.DISK_FULL && failure.getCause() instanceof IOException)) {
             diskFailureCount++;
             diskFailureNanos = ticker.read();
         } else if (state == SqlState.CANNOT_CONNECT_NOW || state == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-            lastCommitFailureNanos = ticker.read();
-            if (commitFailureCount++ == 0) {
-                firstCommitFailureNanos = lastCommitFailureNanos;
-            }
+            long nowNanos = ticker.read();
+            periodsByDatabaseId.merge(
+                    databaseId,
+                    new FailurePeriod(nowNanos, nowNanos),
+                    (earlier, later) -> new FailurePeriod(earlier.firstNanos(), later.lastNanos()));
         }
     }
 }
