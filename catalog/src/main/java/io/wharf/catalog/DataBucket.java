@@ -9,6 +9,7 @@ import io.wharf.store.StoreUnavailableException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,15 +107,16 @@ public final class DataBucket {
         }
     }
 
-    /** Makes all nodes write new data objects to the configured bucket. Throws 55000 if a running node could not read them. */
-    public void attachToRunningCluster() {
+    /** Makes all nodes write new data objects to the configured bucket. Throws 55000 if a node that may be running, and is not in {@code ignoredNodeIds}, could not read them. */
+    public void attachToRunningCluster(Set<String> ignoredNodeIds) {
         if (findAttachment().isPresent()) {
             return;
         }
         Connection configured = getConnection();
         Topology topology = catalog.readTopology();
         new ClusterFormat(topology.formatVersion()).requireFeature(FormatFeature.DATA_BUCKET);
-        List<String> nodeIds = topology.getUpNodes().stream()
+        List<String> nodeIds = topology.nodes().values().stream()
+                .filter(node -> node.isUp() || (node.mayBeRunning() && !ignoredNodeIds.contains(node.getNodeId())))
                 .filter(node -> !catalogObjects
                         .readValue(getReaderKey(node), Reader.class)
                         .equals(Optional.of(new Reader(node.processToken(), configured.location()))))
@@ -122,7 +124,8 @@ public final class DataBucket {
                 .toList();
         if (!nodeIds.isEmpty()) {
             throw createStateError(
-                    "restart the nodes %s with %s as storage.data_s3 first".formatted(nodeIds, configured.location()));
+                    "restart the nodes %s with %s as storage.data_s3 first, or pass --ignore-node for one whose process has exited"
+                            .formatted(nodeIds, configured.location()));
         }
         writeAttachment(configured);
     }
@@ -155,6 +158,15 @@ public final class DataBucket {
                 lastToken = token;
             }
         }
+    }
+
+    /** Returns whether the cluster is known to have attached a bucket that this process does not have configured. */
+    public boolean isMisconfigured() {
+        return !hasBeenVerified
+                && attachment
+                        .filter(attached ->
+                                connection == null || !attached.location().equals(connection.location()))
+                        .isPresent();
     }
 
     /** A process changes no object before it has outdated the other copies, which may have started at the same time. */

@@ -6,6 +6,7 @@ import io.wharf.store.ObjectStore.ObjectSummary;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /** Moves a running cluster's data objects to its {@link DataBucket}. A repeated call completes an interrupted one. */
@@ -17,7 +18,12 @@ public final class DataMover {
 
     /** Attaches the bucket if necessary. Returns the count and the sizes of the moved objects. */
     public static LongSummaryStatistics moveData(SplitStore store) {
-        store.bucket().attachToRunningCluster();
+        return moveData(store, Set.of());
+    }
+
+    /** {@code ignoredNodeIds} names evicted nodes whose processes have exited. */
+    public static LongSummaryStatistics moveData(SplitStore store, Set<String> ignoredNodeIds) {
+        store.bucket().attachToRunningCluster(ignoredNodeIds);
         ObjectStore source = store.logStore();
         ObjectStore target = store.bucket().findStore().orElseThrow();
         Catalog catalog = new Catalog(source);

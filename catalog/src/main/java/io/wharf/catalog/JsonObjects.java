@@ -91,7 +91,9 @@ public final class JsonObjects {
     }
 
     public static ByteString encodeValue(Object value) {
-        return encodeValue(value, value instanceof Versioned versioned ? versioned.getFormatVersion() : ClusterFormat.INITIAL_VERSION);
+        return encodeValue(
+                value,
+                value instanceof Versioned versioned ? versioned.getFormatVersion() : ClusterFormat.INITIAL_VERSION);
     }
 
     /** The releases that do not support {@code formatVersion} refuse the result. */

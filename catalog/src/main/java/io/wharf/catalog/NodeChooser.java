@@ -93,7 +93,6 @@ public final class NodeChooser {
         String prefix = (choosesRelays ? "relay/" : "") + databaseId + '/';
         return new Choice(
                 lease,
-                nodes.filter(node -> !(choosesRelays && lease.isHeldBy(node)))
-                        .max(orderNodes(prefix)));
+                nodes.filter(node -> !(choosesRelays && lease.isHeldBy(node))).max(orderNodes(prefix)));
     }
 }

@@ -53,7 +53,8 @@ public final class PolicyPause implements AutoCloseable {
     }
 
     private static Optional<Long> readMillis(ObjectStore store) {
-        return store.getObject(KEY).map(object -> Longs.tryParse(object.content().toStringUtf8()));
+        return store.getObject(KEY)
+                .map(object -> Longs.tryParse(object.content().toStringUtf8()));
     }
 
     private static void tryRequest(Runnable request) {

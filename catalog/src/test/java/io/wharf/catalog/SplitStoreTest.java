@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -166,6 +167,23 @@ class SplitStoreTest {
         store.bucket().attachToNewCluster();
         store.putObject(FILE_KEY, CONTENT);
         assertThat(bucket.listAllObjects("")).isEmpty();
+    }
+
+    @Test
+    void movesNothingThatAnEvictedNodeCouldNotRead() {
+        NodeRecord node = createCluster(ClusterFormat.LATEST_VERSION);
+        catalog.updateTopology(topology -> topology.evictNodes(List.of(node), _ -> false));
+
+        assertThatThrownBy(() -> DataMover.moveData(store)).hasMessageContaining(node.getNodeId());
+
+        DataBucket unconfigured = new DataBucket(logStore, null);
+        unconfigured.maintainGeneration();
+        assertThat(unconfigured.isMisconfigured()).isFalse();
+        assertThat(DataMover.moveData(store, Set.of(node.getNodeId())).getCount())
+                .isZero();
+        assertThatThrownBy(unconfigured::maintainGeneration).hasMessageContaining("must set storage.data_s3");
+        assertThat(unconfigured.isMisconfigured()).isTrue();
+        assertThat(store.bucket().isMisconfigured()).isFalse();
     }
 
     @Test

@@ -428,7 +428,8 @@ public final class CommitService implements AutoCloseable {
         List<NodeRecord> candidates = NodeChooser.rankOwners(getTopology(), database);
         if (candidates.isEmpty()) {
             throw new WharfException(
-                    SqlState.UNDEFINED_OBJECT, "compute group \"%s\" has no running node".formatted(database.preferredGroup()));
+                    SqlState.UNDEFINED_OBJECT,
+                    "compute group \"%s\" has no running node".formatted(database.preferredGroup()));
         }
         return candidates;
     }
@@ -448,10 +449,17 @@ public final class CommitService implements AutoCloseable {
         for (NodeRecord target : listOwnerCandidates(record)) {
             try {
                 node.peers()
-                        .callPeer(target, PeerMethod.ADOPT_DATABASE, ByteString.copyFromUtf8(id), LeaseTransfers.TAKEOVER_TIMEOUT)
+                        .callPeer(
+                                target,
+                                PeerMethod.ADOPT_DATABASE,
+                                ByteString.copyFromUtf8(id),
+                                LeaseTransfers.TAKEOVER_TIMEOUT)
                         .join();
                 // A draining node responds without taking the lease.
-                DatabaseRecord current = node.membership().refreshTopology(Duration.ZERO).databases().get(id);
+                DatabaseRecord current = node.membership()
+                        .refreshTopology(Duration.ZERO)
+                        .databases()
+                        .get(id);
                 if (current == null
                         || current.dropped()
                         || !current.preferredGroup().equals(record.preferredGroup())

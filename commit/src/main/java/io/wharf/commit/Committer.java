@@ -192,7 +192,8 @@ final class Committer {
                 .setReservationToken(reservationToken);
         reservationToken = 0;
         for (int sendCount = 0; sendCount < MAX_SEND_COUNT; sendCount++) {
-            // The outcome is searched from the start version on, so that must not be below the floor. Pushes may have been lost.
+            // The outcome is searched from the start version on, so that must not be below the floor. Pushes may have
+            // been lost.
             replica.boundStaleness();
             commit.setNonce(createNonce()).setStartVersion(replica.getHead().getVersion());
             long sentAtNanos = System.nanoTime();

@@ -62,9 +62,14 @@ public final class CounterSnapshot {
     private static Map<Long, ByteString> readObjects(ObjectStore store, String prefix) {
         return store.listAllObjects(prefix).stream()
                 .flatMap(object -> Stream.ofNullable(Longs.tryParse(object.key().substring(prefix.length()))))
-                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, id -> Map.entry(id, store.getObject(prefix + id)
-                        .orElseThrow(() -> new WharfException(SqlState.SNAPSHOT_TOO_OLD, prefix + id + " is missing from storage"))
-                        .content())))
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_READ_COUNT,
+                        id -> Map.entry(
+                                id,
+                                store.getObject(prefix + id)
+                                        .orElseThrow(() -> new WharfException(
+                                                SqlState.SNAPSHOT_TOO_OLD, prefix + id + " is missing from storage"))
+                                        .content())))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
@@ -84,22 +89,27 @@ public final class CounterSnapshot {
     public CounterSnapshot revertBackwardResets(CounterSnapshot earlier, ManifestLog log, DatabaseState state) {
         Map<String, ByteString> contents = new HashMap<>(contentsByKey);
         Map<Long, StoredBound> ranges = new HashMap<>(rangesById);
-        state.getCatalog().getRelations().stream().flatMap(CounterSnapshot::streamGenerators).forEach(generator -> {
-            long id = generator.counterId();
-            StoredBound range = rangesById.get(id);
-            if (range == null) {
-                return;
-            }
-            StoredBound reverted = new StoredBound(range.limit(), earlier.findReset(id));
-            Generator.State revertedState = Counters.computeState(generator, reverted);
-            Generator.State currentState = Counters.computeState(generator, range);
-            int order = Long.compare(revertedState.lastValue(), currentState.lastValue()) * Long.signum(generator.increment());
-            if (order > 0 || (order == 0 && revertedState.isCalled() && !currentState.isCalled())) {
-                ranges.put(id, reverted);
-                contents.put(log.getCounterPrefix() + id, JsonObjects.encodeValue(new StoredCounter(reverted.limit(), "", reverted.reset())));
-                contents.put(log.getCounterBoundPrefix() + id, JsonObjects.encodeValue(reverted));
-            }
-        });
+        state.getCatalog().getRelations().stream()
+                .flatMap(CounterSnapshot::streamGenerators)
+                .forEach(generator -> {
+                    long id = generator.counterId();
+                    StoredBound range = rangesById.get(id);
+                    if (range == null) {
+                        return;
+                    }
+                    StoredBound reverted = new StoredBound(range.limit(), earlier.findReset(id));
+                    Generator.State revertedState = Counters.computeState(generator, reverted);
+                    Generator.State currentState = Counters.computeState(generator, range);
+                    int order = Long.compare(revertedState.lastValue(), currentState.lastValue())
+                            * Long.signum(generator.increment());
+                    if (order > 0 || (order == 0 && revertedState.isCalled() && !currentState.isCalled())) {
+                        ranges.put(id, reverted);
+                        contents.put(
+                                log.getCounterPrefix() + id,
+                                JsonObjects.encodeValue(new StoredCounter(reverted.limit(), "", reverted.reset())));
+                        contents.put(log.getCounterBoundPrefix() + id, JsonObjects.encodeValue(reverted));
+                    }
+                });
         return new CounterSnapshot(contents, ranges);
     }
 
@@ -111,8 +121,10 @@ public final class CounterSnapshot {
     private static Stream<Generator> streamGenerators(RelationDefinition relation) {
         return switch (relation) {
             case SequenceDefinition sequence -> Stream.of(sequence.createGenerator());
-            case TableDefinition table -> table.columns().stream()
-                    .flatMap(column -> table.findIdentity(column).map(identity -> identity.createGenerator(column)).stream());
+            case TableDefinition table ->
+                table.columns().stream()
+                        .flatMap(column ->
+                                table.findIdentity(column).map(identity -> identity.createGenerator(column)).stream());
             default -> Stream.empty();
         };
     }

@@ -98,7 +98,11 @@ public final class Engine implements SqlService, AutoCloseable {
                 sessions,
                 new SessionCanceller(sessions, commitService),
                 new StatementHistory(),
-                new QueryHistory(commitService.getEnvironment().store(), commitService.getEnvironment().clock(), options.nodeId(), options.groupName()),
+                new QueryHistory(
+                        commitService.getEnvironment().store(),
+                        commitService.getEnvironment().clock(),
+                        options.nodeId(),
+                        options.groupName()),
                 new RecurringQueries(),
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(),

@@ -1,24 +1,11 @@
 package io.wharf.cluster.inprocess;
 
-import org.junit.jupiter.api.Tag;
-import com.google.common.collect.Lists;
-import io.wharf.maintenance.collection.GarbageCollector;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
-import java.util.Collections;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import com.google.common.collect.Iterables;
-import io.wharf.commit.Generators;
-import io.wharf.data.SequenceDefinition;
-import io.wharf.data.Generator;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.wharf.common.ClusterFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
@@ -27,25 +14,38 @@ import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.Generators;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.common.ClusterFormat;
 import io.wharf.data.AccessList;
+import io.wharf.data.Generator;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.maintenance.backup.BackupManifest;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.maintenance.backup.BackupWriter;
 import io.wharf.maintenance.backup.BucketLocation;
+import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.write.Workspace;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backup that succeeds restores what it promises, and no command damages another cluster's objects. */
 class BackupTest extends InProcessCluster {
@@ -337,8 +337,8 @@ class BackupTest extends InProcessCluster {
         }
         Generator generator;
         try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
-            generator = Iterables.getOnlyElement(Iterables.filter(
-                            snapshot.getState().getCatalog().getRelations(), SequenceDefinition.class))
+            generator = Iterables.getOnlyElement(
+                            Iterables.filter(snapshot.getState().getCatalog().getRelations(), SequenceDefinition.class))
                     .createGenerator();
         }
         Generators generators = counters.database.getGenerators();
@@ -354,7 +354,8 @@ class BackupTest extends InProcessCluster {
                 lowerValue.run();
             }
             if (changesPolicy) {
-                catalog.updateAccessPolicy(policy -> policy.putAccessList("group/" + valuesByVersion.size(), PRIVATE_LIST));
+                catalog.updateAccessPolicy(
+                        policy -> policy.putAccessList("group/" + valuesByVersion.size(), PRIVATE_LIST));
             }
             return request.get();
         });
@@ -364,7 +365,8 @@ class BackupTest extends InProcessCluster {
         String key = openLog(counters).getCounterPrefix() + generator.counterId();
         store.putObject(key, restoreNewestBackup().getObject(key).orElseThrow().content());
         assertThat(generators.readState(generator).lastValue())
-                .isGreaterThanOrEqualTo(Objects.requireNonNull(valuesByVersion.floorEntry(version)).getValue());
+                .isGreaterThanOrEqualTo(Objects.requireNonNull(valuesByVersion.floorEntry(version))
+                        .getValue());
     }
 
     @Test
@@ -377,7 +379,8 @@ class BackupTest extends InProcessCluster {
             counters.putCounter(1, 2);
             counters.compactTable();
             // These files are newer than the backup's snapshot, so no pin of it keeps them.
-            Set<String> newKeys = Set.copyOf(Sets.difference(Set.copyOf(listKeys(dataPrefix)), Set.copyOf(earlierKeys)));
+            Set<String> newKeys =
+                    Set.copyOf(Sets.difference(Set.copyOf(listKeys(dataPrefix)), Set.copyOf(earlierKeys)));
             counters.putCounter(1, 3);
             counters.compactTable();
             waitUntil(() -> {
@@ -395,8 +398,13 @@ class BackupTest extends InProcessCluster {
         BackupManifest manifest = writeBackup(source);
 
         ObjectStore restored = restoreNewestBackup();
-        assertThat(new StorageVerifier(restored, createTableStorage(restored)).verifyCluster().problems()).isEmpty();
-        assertThat(bucket.listAllObjects("logs/")).filteredOn(object -> object.key().endsWith(".manifest")).hasSize(1);
+        assertThat(new StorageVerifier(restored, createTableStorage(restored))
+                        .verifyCluster()
+                        .problems())
+                .isEmpty();
+        assertThat(bucket.listAllObjects("logs/"))
+                .filteredOn(object -> object.key().endsWith(".manifest"))
+                .hasSize(1);
         List<String> copiedKeys = Lists.transform(manifest.listObjects(), BackupManifest.Copy::key);
         waitUntil(() -> {
             collector.collectGarbage();

@@ -42,11 +42,13 @@ class DrainingGroupTest extends InProcessCluster {
 
     @Test
     void reclaimsTheDatabasesOfTheDrainingNode() {
-        catalog.updateTopology(topology -> topology.updateDatabases(_ -> true, database -> database.withPreferredGroup("etl")));
+        catalog.updateTopology(
+                topology -> topology.updateDatabases(_ -> true, database -> database.withPreferredGroup("etl")));
 
         waitUntil(() -> {
             target.advanceClock(Duration.ofMinutes(10));
-            return DATABASE_NAMES.stream().allMatch(name -> readLease(name).nodeId().equals(target.nodeId));
+            return DATABASE_NAMES.stream()
+                    .allMatch(name -> readLease(name).nodeId().equals(target.nodeId));
         });
     }
 }

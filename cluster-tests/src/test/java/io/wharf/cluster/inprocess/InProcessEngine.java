@@ -1,6 +1,5 @@
 package io.wharf.cluster.inprocess;
 
-import java.lang.reflect.InvocationHandler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -10,6 +9,7 @@ import io.wharf.engine.EngineOptions;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.executor.QueryExecutor;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,15 @@ final class InProcessEngine implements AutoCloseable {
     void executeString(String databaseName, String sql) {
         assertThat(engine.findVerifier("admin")).isPresent();
         try (SqlSession session = engine.openSession(
-                "admin", databaseName, 1, Map.of(), Reflection.newProxy(SessionClient.class, (proxy, method, arguments) -> method.isDefault() ? InvocationHandler.invokeDefault(proxy, method, arguments) : null))) {
+                "admin",
+                databaseName,
+                1,
+                Map.of(),
+                Reflection.newProxy(
+                        SessionClient.class,
+                        (proxy, method, arguments) -> method.isDefault()
+                                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                                : null))) {
             for (SqlSession.ParsedStatement statement : session.parseStatements(sql)) {
                 var _ = session.executeStatement(session.prepareStatement(statement, List.of()), List.of(), false);
             }

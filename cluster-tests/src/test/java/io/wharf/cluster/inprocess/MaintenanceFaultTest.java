@@ -1,8 +1,7 @@
 package io.wharf.cluster.inprocess;
 
-import static org.awaitility.Awaitility.await;
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Unflushed rows stay bounded, and are flushed, with many databases and with a maintenance node that cannot flush. */
@@ -84,7 +84,8 @@ class MaintenanceFaultTest extends InProcessCluster {
     @Test
     @Tag("slow")
     void anotherNodeFlushesIfTheMaintenanceNodeReachesOnlyOneOfTwoOwners() {
-        setOptions(createOptions(Duration.ofHours(1), Duration.ofHours(1), Duration.ofMillis(500), Duration.ofMillis(500)));
+        setOptions(createOptions(
+                Duration.ofHours(1), Duration.ofHours(1), Duration.ofMillis(500), Duration.ofMillis(500)));
         CounterTable unreachableTable = startNode("ingest-0").createCounters(DATABASE);
         InProcessNode otherOwner = startNode("etl-0");
         CounterTable reachableTable = otherOwner.createCounters("other");

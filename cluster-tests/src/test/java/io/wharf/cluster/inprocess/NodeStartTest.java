@@ -1,24 +1,24 @@
 package io.wharf.cluster.inprocess;
 
-import com.google.protobuf.ByteString;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.wharf.catalog.NodeAddress;
-import io.wharf.catalog.NodeRecord;
-import io.wharf.common.rpc.RpcException;
-import io.wharf.commit.node.PeerMethod;
-import io.wharf.commit.node.PeerInterceptor;
-import io.wharf.commit.node.CommitEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
+import io.wharf.commit.node.PeerInterceptor;
+import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.RegistrationCheck;
+import io.wharf.common.rpc.RpcException;
 import io.wharf.server.node.ComputeNode;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,7 +71,10 @@ class NodeStartTest extends InProcessCluster {
                 new PeerInterceptor() {
                     @Override
                     public CompletableFuture<ByteString> interceptCall(
-                            String targetNodeId, PeerMethod method, Duration timeout, Supplier<CompletableFuture<ByteString>> call) {
+                            String targetNodeId,
+                            PeerMethod method,
+                            Duration timeout,
+                            Supplier<CompletableFuture<ByteString>> call) {
                         return CompletableFuture.failedFuture(
                                 new RpcException(RpcException.Reason.CONNECTION_REFUSED, false, "injected"));
                     }

@@ -21,7 +21,8 @@ class QueryHistoryClockTest extends InProcessCluster {
         try (QueryHistory history = openHistory(writer)) {
             long nowMicros = writer.service.getEnvironment().clock().readLocalMicros();
             history.addEntry(
-                    new HistoryEntry.Key(HistoryEntry.Kind.DEFINITION, DATABASE, "admin", "admin", "DROP TABLE t", "", nowMicros),
+                    new HistoryEntry.Key(
+                            HistoryEntry.Kind.DEFINITION, DATABASE, "admin", "admin", "DROP TABLE t", "", nowMicros),
                     HistoryEntry.Usage.createForCalls(1, nowMicros, nowMicros, 0, 0));
         }
         waitUntil(() -> listKeys("query-history/").size() == 1);

@@ -1,11 +1,11 @@
 package io.wharf.cluster.inprocess;
 
-import io.wharf.table.write.Workspace;
-import io.wharf.commit.PinnedSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.table.write.Workspace;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -147,7 +147,8 @@ class RelayTest extends InProcessCluster {
             trimLog(owner, writer, writer.putCounter(1, 2));
             subscriber.store.clearFaults();
             advanceClocks(Duration.ofSeconds(3));
-            network.injectOnce(subscriber.nodeId, call -> call.get().thenCompose(_ -> FaultyNetwork.createLostConnection()));
+            network.injectOnce(
+                    subscriber.nodeId, call -> call.get().thenCompose(_ -> FaultyNetwork.createLostConnection()));
 
             atSubscriber.commitWorkspace(workspace);
         }

@@ -91,12 +91,14 @@ public final class RegistrationCheck {
                         });
             }
             // A firewall refuses connections too, so the heartbeats must have stopped as well.
-            long minSilenceNanos = FailureDetector.MISSED_HEARTBEAT_COUNT * options.heartbeatInterval().toNanos();
+            long minSilenceNanos = FailureDetector.MISSED_HEARTBEAT_COUNT
+                    * options.heartbeatInterval().toNanos();
             nodes.forEach(node -> firstHeartbeats.put(node, catalog.findHeartbeat(node.getNodeId())));
             long firstReadNanos = environment.ticker().read();
             long silenceNanos = 0;
             while (silenceNanos < minSilenceNanos
-                    || ((!isPreferred || crashedNodes.size() < nodes.size()) && environment.ticker().read() - deadlineNanos < 0)) {
+                    || ((!isPreferred || crashedNodes.size() < nodes.size())
+                            && environment.ticker().read() - deadlineNanos < 0)) {
                 silenceNanos = environment.ticker().read() - firstReadNanos;
                 for (NodeRecord node : nodes) {
                     if (!catalog.findHeartbeat(node.getNodeId()).equals(firstHeartbeats.get(node))) {

@@ -79,12 +79,16 @@ public final class LeaseTransfers {
         Predicate<DatabaseRecord> hasReachableHolder = database -> topology.findHolder(database.lease())
                 .map(holder -> pingResults.computeIfAbsent(holder, this::exchangePings))
                 .orElse(true);
-        displacedSinceNanos.keySet().removeIf(database -> !stable || !database.equals(topology.databases().get(database.id())));
+        displacedSinceNanos
+                .keySet()
+                .removeIf(database ->
+                        !stable || !database.equals(topology.databases().get(database.id())));
         takeLeases(topology.getLiveDatabases().stream()
                 .filter(database -> owners.hasEnded(database)
                         || (stable
                                 && isDisplaced(database)
-                                && (nodeChooser.chooseNode(topology, database).equals(Optional.of(self)) || isOverdue(topology, database))
+                                && (nodeChooser.chooseNode(topology, database).equals(Optional.of(self))
+                                        || isOverdue(topology, database))
                                 && hasReachableHolder.test(database)))
                 .toList());
         if (stable) {
@@ -100,7 +104,9 @@ public final class LeaseTransfers {
         long elapsedNanos = nowNanos - displacedSinceNanos.computeIfAbsent(database, _ -> nowNanos);
         long rankDelayNanos = 2 * environment.options().stabilityPeriod().toNanos();
         return elapsedNanos >= rankDelayNanos
-                && elapsedNanos >= rankDelayNanos * NodeChooser.rankOwners(topology, database).indexOf(membership.getNode());
+                && elapsedNanos
+                        >= rankDelayNanos
+                                * NodeChooser.rankOwners(topology, database).indexOf(membership.getNode());
     }
 
     private boolean exchangePings(NodeRecord node) {

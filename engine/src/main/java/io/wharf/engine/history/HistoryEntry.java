@@ -64,7 +64,16 @@ public record HistoryEntry(Key key, Usage usage) {
         }
 
         Usage shiftTimes(long offsetMicros) {
-            return new Usage(callCount, startMicros + offsetMicros, endMicros + offsetMicros, totalMicros, minMicros, maxMicros, rowCount, fetchedBytes, cpuMicros);
+            return new Usage(
+                    callCount,
+                    startMicros + offsetMicros,
+                    endMicros + offsetMicros,
+                    totalMicros,
+                    minMicros,
+                    maxMicros,
+                    rowCount,
+                    fetchedBytes,
+                    cpuMicros);
         }
 
         Usage withCpuShare(double cpuMicrosPerMicro) {

@@ -1,7 +1,7 @@
 package io.wharf.engine.history;
 
-import io.wharf.commit.node.ClusterClock;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.commit.node.ClusterClock;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -61,8 +61,7 @@ public final class QueryHistory implements AutoCloseable {
         timer.execute(() -> flushEntries(true));
         scheduleTask(() -> flushEntries(false), AUDIT_INTERVAL, AUDIT_INTERVAL);
         scheduleTask(() -> flushEntries(true), STATEMENT_INTERVAL, STATEMENT_INTERVAL);
-        scheduleTask(
-                () -> deleteExpiredSegments(retention), STATEMENT_INTERVAL, HistorySegment.MAX_DURATION);
+        scheduleTask(() -> deleteExpiredSegments(retention), STATEMENT_INTERVAL, HistorySegment.MAX_DURATION);
     }
 
     private void scheduleTask(Runnable task, Duration delay, Duration interval) {

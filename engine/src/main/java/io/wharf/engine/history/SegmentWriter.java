@@ -74,8 +74,10 @@ final class SegmentWriter {
                                 entries.stream()
                                         .mapToLong(entry -> entry.usage().totalMicros())
                                         .sum()));
-        entries.forEach(entry ->
-                segmentEntries.merge(entry.key(), entry.usage().withCpuShare(cpuShare).shiftTimes(-clockErrorMicros), HistoryEntry.Usage::addUsage));
+        entries.forEach(entry -> segmentEntries.merge(
+                entry.key(),
+                entry.usage().withCpuShare(cpuShare).shiftTimes(-clockErrorMicros),
+                HistoryEntry.Usage::addUsage));
         isStored = false;
         storeSegment();
     }

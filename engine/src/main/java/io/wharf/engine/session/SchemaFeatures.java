@@ -3,9 +3,11 @@ package io.wharf.engine.session;
 import io.wharf.common.FormatFeature;
 import io.wharf.data.AccessList;
 import io.wharf.data.InternalChars;
+import io.wharf.data.LargeNumerics;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
@@ -59,6 +61,12 @@ final class SchemaFeatures {
                 .anyMatch(column -> InternalChars.isBaseTypeOf(column.type())
                         && InternalChars.containsHighByte(column.parseMissingValue()))) {
             features.add(FormatFeature.NON_ASCII_INTERNAL_CHARS);
+        }
+        if (relation.columns().stream()
+                .anyMatch(column -> SqlType.NUMERIC.equals(
+                                Objects.requireNonNullElse(column.type().elementType(), column.type()))
+                        && LargeNumerics.containsLarge(column.parseMissingValue()))) {
+            features.add(FormatFeature.LARGE_NUMERICS);
         }
     }
 }

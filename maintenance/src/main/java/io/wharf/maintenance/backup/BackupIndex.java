@@ -61,7 +61,8 @@ record BackupIndex(BackupLocation location) {
 
     /** {@code formatVersion} is that of the cluster. A backup has no topology, which otherwise keeps earlier releases from its objects. */
     void writeManifest(BackupManifest manifest, int formatVersion) {
-        writeContent(MANIFEST_PREFIX + manifest.name() + MANIFEST_SUFFIX, JsonObjects.encodeValue(manifest, formatVersion));
+        writeContent(
+                MANIFEST_PREFIX + manifest.name() + MANIFEST_SUFFIX, JsonObjects.encodeValue(manifest, formatVersion));
     }
 
     /** Throws 55000 if the newest intact manifest is not one of the cluster with {@code identity} and {@code topology}. */

@@ -1,11 +1,5 @@
 package io.wharf.maintenance.backup;
 
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.HashMap;
-import io.wharf.maintenance.collection.BackupPins;
-import io.wharf.commit.log.LogFollower;
-import io.wharf.commit.CounterSnapshot;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
@@ -14,9 +8,11 @@ import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Topology;
+import io.wharf.commit.CounterSnapshot;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.HistoryRetention;
+import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
@@ -24,6 +20,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.maintenance.backup.BackupManifest.Copy;
+import io.wharf.maintenance.collection.BackupPins;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
@@ -34,9 +31,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -141,7 +141,9 @@ public final class BackupWriter {
                 boolean hasReset = false;
                 for (String id : changedVersions.keySet()) {
                     ManifestLog log = new ManifestLog(store, id);
-                    hasReset |= readCounters(log).hasResetSince(earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY));
+                    hasReset |= readCounters(log)
+                            .hasResetSince(
+                                    earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY));
                 }
                 if (hasReset && cutCount < MAX_PASS_COUNT) {
                     continue;
@@ -151,11 +153,17 @@ public final class BackupWriter {
                     ManifestLog log = new ManifestLog(store, id);
                     return createSnapshot(
                             log,
-                            new HistoryReader(log, tableStorage).readVersion(Objects.requireNonNull(changedVersions.get(id))),
+                            new HistoryReader(log, tableStorage)
+                                    .readVersion(Objects.requireNonNull(changedVersions.get(id))),
                             earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY));
                 });
                 List<BackupManifest.Database> copies = cut.databasesById().entrySet().stream()
-                        .flatMap(target -> advanceCopy(copiesById.get(target.getKey()), target.getValue(), snapshots.get(target.getKey())).stream())
+                        .flatMap(
+                                target -> advanceCopy(
+                                        copiesById.get(target.getKey()),
+                                        target.getValue(),
+                                        snapshots.get(target.getKey()))
+                                        .stream())
                         .toList();
                 databases.clear();
                 databases.addAll(copies);
@@ -214,7 +222,8 @@ public final class BackupWriter {
             LogRoot root = log.readRoot();
             try (BackupPins pins = new BackupPins(store)) {
                 Snapshot snapshot = readSnapshot(log);
-                pins.setVersions(attemptCount > 1 ? Map.of(database.id(), snapshot.head().getVersion()) : Map.of());
+                pins.setVersions(
+                        attemptCount > 1 ? Map.of(database.id(), snapshot.head().getVersion()) : Map.of());
                 return copySnapshot(database, root, snapshot);
             } catch (WharfException exception) {
                 if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root)) {
@@ -254,7 +263,8 @@ public final class BackupWriter {
     private Snapshot createSnapshot(ManifestLog log, LogHead head, CounterSnapshot earlierCounters) {
         return new Snapshot(
                 head,
-                Objects.requireNonNull(lastCounters.get(log.getDatabasePrefix())).revertBackwardResets(earlierCounters, log, head.state()));
+                Objects.requireNonNull(lastCounters.get(log.getDatabasePrefix()))
+                        .revertBackwardResets(earlierCounters, log, head.state()));
     }
 
     /** Returns empty if the database has been dropped. */
@@ -264,11 +274,13 @@ public final class BackupWriter {
             return Optional.empty();
         }
         long version = head.getVersion();
-        // Only the files can be collected, and the newest mostly are first. A later attempt reuses them, but nothing else.
+        // Only the files can be collected, and the newest mostly are first. A later attempt reuses them, but nothing
+        // else.
         List<Copy> objects = Collections.synchronizedList(new ArrayList<>(Transfers.runTransfers(
                 head.state().listObjects().stream()
                         .distinct()
-                        .sorted(Comparator.comparingLong(object -> -ManifestLog.findKeyVersion(object.getKey()).orElse(0)))
+                        .sorted(Comparator.comparingLong(object ->
+                                -ManifestLog.findKeyVersion(object.getKey()).orElse(0)))
                         .toList(),
                 this::copySharedObject)));
         // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
@@ -278,7 +290,8 @@ public final class BackupWriter {
                 : Checkpoints.exportCheckpoint(
                         new ManifestLog(store, database.id()),
                         head,
-                        (key, content) -> objects.add(Transfers.runTransfer(key, (_, file) -> storePrivateObject(key, content, file))));
+                        (key, content) -> objects.add(
+                                Transfers.runTransfer(key, (_, file) -> storePrivateObject(key, content, file))));
         objects.addAll(Transfers.runTransfers(
                 snapshot.counters().getContentsByKey().entrySet(),
                 (counter, file) -> storePrivateObject(counter.getKey(), counter.getValue(), file)));
@@ -330,8 +343,6 @@ public final class BackupWriter {
 
     private static WharfException createMissingError(String key) {
         return new WharfException(
-                SqlState.SNAPSHOT_TOO_OLD,
-                key
-                        + " is missing from storage; check the cluster with wharf verify");
+                SqlState.SNAPSHOT_TOO_OLD, key + " is missing from storage; check the cluster with wharf verify");
     }
 }

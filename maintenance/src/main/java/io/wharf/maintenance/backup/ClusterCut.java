@@ -1,10 +1,10 @@
 package io.wharf.maintenance.backup;
 
-import io.wharf.catalog.PolicyPause;
 import com.google.common.base.Stopwatch;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.PolicyPause;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
@@ -45,7 +45,8 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
         }
     }
 
-    private static ClusterCut readCut(ObjectStore store, Catalog catalog, Map<String, Long> knownVersions, PolicyPause pause) {
+    private static ClusterCut readCut(
+            ObjectStore store, Catalog catalog, Map<String, Long> knownVersions, PolicyPause pause) {
         Map<String, Long> versions = new ConcurrentHashMap<>(knownVersions);
         Stopwatch stopwatch = Stopwatch.createStarted();
         do {
@@ -74,7 +75,8 @@ record ClusterCut(AccessPolicy policy, Map<String, Database> databasesById) {
             }
             databases.forEach((id, database) -> versions.put(id, database.version()));
             if (stopwatch.elapsed().compareTo(PAUSE_DELAY) >= 0) {
-                pause.requestPause(attempt.elapsed().multipliedBy(PAUSED_ATTEMPT_COUNT).plusSeconds(1));
+                pause.requestPause(
+                        attempt.elapsed().multipliedBy(PAUSED_ATTEMPT_COUNT).plusSeconds(1));
             }
         } while (stopwatch.elapsed().compareTo(TIMEOUT) < 0);
         throw new WharfException(

@@ -82,7 +82,10 @@ public final class BackupPins implements AutoCloseable {
     /** Returns the pins of all backups by their ids. It deletes a damaged object, which the next renewals replace. */
     static Map<String, NodePins> readPins(ObjectStore store) {
         try {
-            return new JsonObjects(store).readValue(KEY, StoredPins.class).orElse(StoredPins.EMPTY).pinsByBackupId();
+            return new JsonObjects(store)
+                    .readValue(KEY, StoredPins.class)
+                    .orElse(StoredPins.EMPTY)
+                    .pinsByBackupId();
         } catch (WharfException exception) {
             if (exception.getSqlState() != SqlState.DATA_CORRUPTED) {
                 throw exception;

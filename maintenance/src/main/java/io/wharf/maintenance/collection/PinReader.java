@@ -1,10 +1,10 @@
 package io.wharf.maintenance.collection;
 
-import io.wharf.store.ObjectStore;
 import com.google.common.base.Ticker;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodePins;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -134,7 +134,8 @@ public final class StorageVerifier {
     }
 
     private List<String> listJsonKeys(ManifestLog log) {
-        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey()));
+        List<String> keys =
+                new ArrayList<>(List.of(log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey()));
         for (String prefix : List.of(log.getCounterPrefix(), log.getCounterBoundPrefix(), log.getOutcomePrefix())) {
             store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
         }

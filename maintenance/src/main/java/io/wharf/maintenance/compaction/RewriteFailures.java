@@ -1,7 +1,5 @@
 package io.wharf.maintenance.compaction;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.base.Ticker;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.SqlState;
@@ -9,6 +7,8 @@ import io.wharf.common.WharfException;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Decides from this node's failed flushes and compactions whether other nodes should do its maintenance. Thread-safe. */
 public final class RewriteFailures {
@@ -50,8 +50,9 @@ public final class RewriteFailures {
         return hasDiskFailure()
                 || hasHeapFailure
                 || periodsByDatabaseId.values().stream()
-                        .anyMatch(period -> period.lastNanos() - period.firstNanos() > UNREACHABLE_OWNER_TIMEOUT.toNanos()
-                                && ticker.read() - period.lastNanos() <= FAILURE_EXPIRY.toNanos());
+                        .anyMatch(
+                                period -> period.lastNanos() - period.firstNanos() > UNREACHABLE_OWNER_TIMEOUT.toNanos()
+                                        && ticker.read() - period.lastNanos() <= FAILURE_EXPIRY.toNanos());
     }
 
     /** Forgets old failures, but those of the disk only once it accepts files again. */
@@ -62,7 +63,9 @@ public final class RewriteFailures {
             if (isDiskUsable && ticker.read() - diskFailureNanos > FAILURE_EXPIRY.toNanos()) {
                 diskFailureCount = 0;
             }
-            periodsByDatabaseId.values().removeIf(period -> ticker.read() - period.lastNanos() > FAILURE_PERIOD_RETENTION.toNanos());
+            periodsByDatabaseId
+                    .values()
+                    .removeIf(period -> ticker.read() - period.lastNanos() > FAILURE_PERIOD_RETENTION.toNanos());
         }
     }
 

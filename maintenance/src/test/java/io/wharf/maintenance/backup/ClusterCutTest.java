@@ -1,10 +1,5 @@
 package io.wharf.maintenance.backup;
 
-import org.junit.jupiter.api.Tag;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -16,6 +11,11 @@ import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ClusterCutTest {
@@ -72,7 +72,9 @@ class ClusterCutTest {
                 },
                 Thread::startVirtualThread);
         try {
-            assertThat(ClusterCut.readCut(slowStore, new Catalog(slowStore), Map.of()).databasesById()).isEmpty();
+            assertThat(ClusterCut.readCut(slowStore, new Catalog(slowStore), Map.of())
+                            .databasesById())
+                    .isEmpty();
         } finally {
             isFinished.set(true);
         }

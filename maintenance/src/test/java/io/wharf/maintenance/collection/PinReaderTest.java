@@ -58,8 +58,10 @@ class PinReaderTest {
         catalog.updateTopology(topology -> topology.stopNode(node));
         try (BackupPins pins = new BackupPins(store)) {
             pins.setVersions(Map.of("id", 3L));
-            assertThat(PinSet.combinePins(reader.readPins(), "id").heldVersions()).containsExactly(3L);
-            assertThat(readPinsAfter(GarbageCollector.PIN_TIMEOUT.minusSeconds(1))).hasSize(1);
+            assertThat(PinSet.combinePins(reader.readPins(), "id").heldVersions())
+                    .containsExactly(3L);
+            assertThat(readPinsAfter(GarbageCollector.PIN_TIMEOUT.minusSeconds(1)))
+                    .hasSize(1);
             assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
             assertThat(BackupPins.readPins(store)).isEmpty();
         }

@@ -160,10 +160,19 @@ final class ClusterCommand {
             name = "move-data",
             description =
                     "Moves any running cluster's data files, indexes and checkpoints to the bucket storage.data_s3.")
-    void moveData(@ArgGroup(multiplicity = "1") ClusterTarget target) throws IOException {
+    void moveData(
+            @ArgGroup(multiplicity = "1") ClusterTarget target,
+            @Option(
+                            names = "--ignore-node",
+                            paramLabel = "NODE_ID",
+                            description = "A node whose process has exited, and whose configuration is not checked.")
+                    @Nullable
+                    Set<String> ignoredNodeIds)
+            throws IOException {
         try (StoreConnection connection = new StoreConnection(target.readConfiguration())) {
-            LongSummaryStatistics sizes =
-                    DataMover.moveData(connection.addBucket(ClusterStore.openExisting(connection.getStore())));
+            LongSummaryStatistics sizes = DataMover.moveData(
+                    connection.addBucket(ClusterStore.openExisting(connection.getStore())),
+                    ignoredNodeIds == null ? Set.of() : ignoredNodeIds);
             getOutput()
                     .printf(
                             "Moved %,d objects of %,d bytes. New data goes to the bucket.%n",

@@ -84,7 +84,9 @@ final class ComputeCommand implements Callable<Integer> {
                 rpcPort,
                 sqlPort,
                 zone.getCheckedName());
-        Configuration configuration = options.readConfiguration();
+        Configuration configuration = options.readCheckedConfiguration();
+        options.plaintext.checkClientHost(configuration, options.listenHost);
+        options.plaintext.checkAdvertisedHost(configuration, host);
         new ComputeNode(options.createRuntime(), configuration, address, options.listenHost, options.directory)
                 .startNode(adminPasswordFile, awaitsSqlPort, Duration.ofSeconds(drainSeconds));
         Thread.currentThread().join();

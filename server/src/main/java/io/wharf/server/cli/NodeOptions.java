@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that storage and compute nodes share. */
@@ -33,6 +34,16 @@ final class NodeOptions {
             description = "Serve /health, /metrics and a compute node's console on this port.")
     @Nullable
     Integer httpPort;
+
+    @Mixin
+    PlaintextOption plaintext = new PlaintextOption();
+
+    /** Like {@link #readConfiguration}, for a node that is about to open connections. */
+    Configuration readCheckedConfiguration() throws IOException {
+        Configuration configuration = readConfiguration();
+        plaintext.checkStorageHosts(configuration);
+        return configuration;
+    }
 
     Configuration readConfiguration() throws IOException {
         return ConfigurationFile.readConfiguration(configurationFile);

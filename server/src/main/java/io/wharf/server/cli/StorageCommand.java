@@ -44,8 +44,8 @@ final class StorageCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String zoneName = zone.getCheckedName();
-        StorageProcess process =
-                StorageProcess.createStorageNode(options.readConfiguration(), index, options.directory);
+        StorageProcess process = StorageProcess.createStorageNode(
+                format ? options.readConfiguration() : options.readCheckedConfiguration(), index, options.directory);
         if (format) {
             process.formatDirectory();
         } else {

@@ -29,7 +29,7 @@ final class WitnessCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         String zoneName = zone.getCheckedName();
-        StorageProcess.createWitness(options.readConfiguration(), index, options.directory)
+        StorageProcess.createWitness(options.readCheckedConfiguration(), index, options.directory)
                 .runNode(options.createRuntime(), zoneName, false, false);
         return 0;
     }

@@ -157,8 +157,12 @@ public final class LocalCluster {
             if (processes.findProcesses(layout.nodes()).isEmpty()) {
                 throw new UsageException("the cluster is not running; start it with: wharf cluster start");
             }
+            RollingRestart restart = new RollingRestart(directory, processes);
+            List<LocalNode> completedNodes = restart.completeInterruptedRestarts(layout.nodes());
             for (LocalNode node : nodes) {
-                new RollingRestart(directory, processes).restartNode(node);
+                if (!completedNodes.contains(node)) {
+                    restart.restartNode(node);
+                }
                 listener.accept(node);
             }
         }
@@ -178,6 +182,7 @@ public final class LocalCluster {
                 throw new UsageException(
                         "group " + groupName + (newGroup ? " exists; use add-node" : " does not exist; use add-group"));
             }
+            new RollingRestart(directory, processes).completeInterruptedRestarts(layout.nodes());
             ClusterLayout grownLayout = layout.growGroups(Map.of(groupName, currentCount + nodeCount));
             directory.writeCluster(grownLayout, directory.readConfiguration());
             List<LocalNode> addedNodes = grownLayout
@@ -197,6 +202,7 @@ public final class LocalCluster {
             ClusterLayout layout = directory.readLayout();
             List<LocalNode> existingNodes = layout.listGroupNodes(Configuration.STORAGE_GROUP);
             if (existingNodes.getLast().parseIndex() < newIndex) {
+                new RollingRestart(directory, processes).completeInterruptedRestarts(layout.nodes());
                 layout = layout.growGroups(Map.of(Configuration.STORAGE_GROUP, existingNodes.size() + 1), newIndex);
                 // Once it is in the layout, the node must start before it can be removed.
                 NodeLauncher.checkPortsFree(
@@ -235,6 +241,10 @@ public final class LocalCluster {
                     && layout.nodes().stream().filter(LocalNode::isCompute).count() == 1) {
                 throw new UsageException("node " + nodeId + " cannot be removed: it is the last compute node");
             }
+            new RollingRestart(directory, processes)
+                    .completeInterruptedRestarts(layout.nodes().stream()
+                            .filter(other -> !other.equals(node))
+                            .toList());
             boolean hasExited = processes.findProcesses(List.of(node)).isEmpty();
             processes.removeSubstitutes(List.of(node));
             processes.drainNode(node);

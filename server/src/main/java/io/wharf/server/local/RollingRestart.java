@@ -1,5 +1,6 @@
 package io.wharf.server.local;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.server.UsageException;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
@@ -7,6 +8,7 @@ import io.wharf.server.node.Polling;
 import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -25,6 +27,26 @@ record RollingRestart(ClusterDirectory directory, NodeProcesses processes) {
             new NodeLauncher(directory).startNodes(List.of(node), Set.of(NodeState.UP, NodeState.RECOVERING));
             awaitStorageRedundancy(List.of());
         }
+    }
+
+    /**
+     * Completes the restart of each of {@code nodes} whose substitute is running, and returns those. A substitute has the two ports after
+     * the layout's last, so this precedes another restart, and any change of the layout.
+     */
+    @CanIgnoreReturnValue
+    List<LocalNode> completeInterruptedRestarts(List<LocalNode> nodes) throws IOException {
+        ClusterLayout layout = directory.readLayout();
+        List<LocalNode> completedNodes = new ArrayList<>();
+        for (LocalNode node : nodes) {
+            if (node.isCompute()
+                    && !processes
+                            .findProcesses(List.of(layout.getSubstitute(node)))
+                            .isEmpty()) {
+                restartComputeNode(node);
+                completedNodes.add(node);
+            }
+        }
+        return completedNodes;
     }
 
     /** Each of the two replacements is warm before its predecessor stops, and then takes the SQL port. */

@@ -181,7 +181,7 @@ public record ComputeNode(
             return CommitService.startCold(address, environment);
         }));
         StoreConnection.runUntilAvailable(() -> store.bucket().registerReader(commits.getNode()));
-        if (store.bucket().isConfigured()) {
+        if (configuration.storage().s3() == null && !runtime.isPrivate()) {
             runtime.addService(new BucketHeartbeat(store.bucket()));
         }
         commits.setPrefetchListener(executor::warmFiles);
