@@ -100,8 +100,9 @@ public final class CounterSnapshot {
                     StoredBound reverted = new StoredBound(range.limit(), earlier.findReset(id));
                     Generator.State revertedState = Counters.computeState(generator, reverted);
                     Generator.State currentState = Counters.computeState(generator, range);
-                    int order = Long.compare(revertedState.lastValue(), currentState.lastValue())
-                            * Long.signum(generator.increment());
+                    int order = generator.increment() > 0
+                            ? Long.compare(revertedState.lastValue(), currentState.lastValue())
+                            : Long.compare(currentState.lastValue(), revertedState.lastValue());
                     if (order > 0 || (order == 0 && revertedState.isCalled() && !currentState.isCalled())) {
                         ranges.put(id, reverted);
                         contents.put(
