@@ -33,6 +33,7 @@ public enum MemoryUse {
     BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
     RESOLVED_ROWS(Kind.SESSION, 15, "the values that partial rows are reading from their bases"),
+    CATALOG_ROWS(Kind.SESSION, 30, "the rows of system tables"),
     BUCKET_FILES(Kind.SESSION, 25, "the rows of files that COPY reads or writes in buckets"),
     ICEBERG_COPIES(Kind.SESSION, 25, "the rows that are being copied for Iceberg readers"),
     UNTRACKED(Kind.SESSION, 100, "objects that only the garbage collector has measured"),

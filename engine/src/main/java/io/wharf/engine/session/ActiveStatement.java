@@ -4,6 +4,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.sql.system.CatalogMemory;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ final class ActiveStatement {
     private final AtomicReference<RequestState> requestState = new AtomicReference<>(RequestState.IDLE);
 
     private final ScheduledExecutorService timer;
+    private final CatalogMemory catalogMemory = new CatalogMemory();
     private volatile @Nullable StatementRun run;
 
     private volatile @Nullable StatementRun resumedRun;
@@ -151,6 +153,10 @@ final class ActiveStatement {
         return result;
     }
 
+    CatalogMemory getCatalogMemory() {
+        return catalogMemory;
+    }
+
     void addQueueDelay(long delayNanos) {
         preparationNanos += delayNanos;
     }
@@ -166,6 +172,7 @@ final class ActiveStatement {
         }
         run = null;
         resumedRun = null;
+        catalogMemory.releaseBytes();
         stopTimeout();
     }
 

@@ -181,10 +181,13 @@ final class StatementContext implements SessionContext {
     }
 
     private SystemRows createSystemRows(DatabaseSnapshot snapshot) {
+        // These rows replace those of the statement's earlier runs.
+        session.activeStatement.getCatalogMemory().releaseBytes();
         return new SystemRows(
                 session.getVisibleCatalog(snapshot.getCatalog()),
                 boundSearchPath,
-                new SessionInformation(session, access, isolation, snapshot, transaction));
+                new SessionInformation(session, access, isolation, snapshot, transaction),
+                session.activeStatement.getCatalogMemory());
     }
 
     private CurrentValues getCurrentValues() {

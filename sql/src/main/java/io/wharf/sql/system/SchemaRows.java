@@ -27,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class SchemaRows {
     private static final long HEAP_METHOD_OID = 2;
 
+    /** A hash map of about ten boxed values. */
+    private static final int ROW_BYTES = 800;
+
     private final SchemaCatalog catalog;
     private final List<String> searchPath;
     private final ClusterInformation cluster;
@@ -42,8 +46,18 @@ final class SchemaRows {
     private final RelationIndex relations;
     private final Map<SequenceDefinition.OwningColumn, String> sequenceNamesByColumn = new HashMap<>();
     private final Map<String, List<Map<String, Object>>> rowsByTable = new HashMap<>();
+    private final CatalogMemory memory;
+    private final boolean buildsAttributes;
 
-    SchemaRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
+    /** The rows of {@code pg_attribute} outnumber all others, so they are not retained. {@code attributeSink}, if present, gets those of each relation. */
+    SchemaRows(
+            SchemaCatalog catalog,
+            List<String> searchPath,
+            ClusterInformation cluster,
+            CatalogMemory memory,
+            @Nullable Consumer<List<Map<String, Object>>> attributeSink) {
+        this.memory = memory;
+        this.buildsAttributes = attributeSink != null;
         this.catalog = catalog;
         this.searchPath = searchPath;
         this.cluster = cluster;
@@ -66,9 +80,12 @@ final class SchemaRows {
                 .filter(relation -> isListed(relation.schemaName()))
                 .forEach(relation -> {
                     int classCount = listRows("pg_class").size();
-                    int attributeCount = listRows("pg_attribute").size();
                     addRelation(relation);
-                    addSecurityColumns(relation, listRows("pg_class").get(classCount), attributeCount);
+                    addSecurityColumns(relation, listRows("pg_class").get(classCount));
+                    List<Map<String, Object>> attributes = rowsByTable.remove("pg_attribute");
+                    if (attributeSink != null && attributes != null) {
+                        attributeSink.accept(attributes);
+                    }
                     if (relation instanceof TableDefinition table) {
                         PartitionRows partitions = new PartitionRows(catalog, oids);
                         listRows("pg_class").get(classCount).putAll(partitions.describeClass(table));
@@ -92,8 +109,7 @@ final class SchemaRows {
         Iterables.filter(catalog.getRelations(), UserObject.class).forEach(objects::addObject);
     }
 
-    private void addSecurityColumns(
-            RelationDefinition relation, Map<String, Object> classRow, int firstAttributeIndex) {
+    private void addSecurityColumns(RelationDefinition relation, Map<String, Object> classRow) {
         if (relation instanceof ViewDefinition view && !view.options().isEmpty()) {
             classRow.put(
                     "reloptions",
@@ -111,8 +127,8 @@ final class SchemaRows {
         for (int index = 0; index < relation.columns().size(); index++) {
             List<String> grants = cluster.listColumnGrants(
                     relation, relation.columns().get(index).id());
-            if (!grants.isEmpty()) {
-                listRows("pg_attribute").get(firstAttributeIndex + index).put("attacl", grants);
+            if (buildsAttributes && !grants.isEmpty()) {
+                listRows("pg_attribute").get(index).put("attacl", grants);
             }
         }
     }
@@ -139,6 +155,9 @@ final class SchemaRows {
     }
 
     private Map<String, Object> addRow(String tableName, Map<String, Object> values) {
+        if (!tableName.equals("pg_attribute")) {
+            memory.chargeBytes(ROW_BYTES);
+        }
         Map<String, Object> row = new HashMap<>(values);
         rowsByTable.computeIfAbsent(tableName, _ -> new ArrayList<>()).add(row);
         return row;
@@ -225,6 +244,9 @@ final class SchemaRows {
 
     private void addAttribute(
             long relationOid, int number, ColumnDefinition column, Identity.@Nullable Kind identityKind) {
+        if (!buildsAttributes) {
+            return;
+        }
         SqlType type = column.type();
         int length = type.kind().getStorageLength();
         addRow(

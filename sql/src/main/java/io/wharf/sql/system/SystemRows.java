@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +47,22 @@ public final class SystemRows {
             "pg_proc",
             "wharf_objects");
 
+    /** A vector grows in steps, and an executor copies it. */
+    private static final int VECTOR_COPY_COUNT = 2;
+
+    private static final int ATTRIBUTE_BATCH_ROW_COUNT = 4096;
+
     private final SchemaCatalog catalog;
     private final List<String> searchPath;
     private final ClusterInformation cluster;
+    private final CatalogMemory memory;
     private final Map<String, RowBatch> batchesByName = new HashMap<>();
     private @Nullable SchemaRows schemaRows;
 
     /** {@code searchPath} is the one with which the statement was bound. */
-    public SystemRows(SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster) {
+    public SystemRows(
+            SchemaCatalog catalog, List<String> searchPath, ClusterInformation cluster, CatalogMemory memory) {
+        this.memory = memory;
         this.catalog = catalog;
         this.searchPath = searchPath;
         this.cluster = cluster;
@@ -65,7 +74,28 @@ public final class SystemRows {
     }
 
     private RowBatch createBatch(TableDefinition table) {
-        List<Map<String, Object>> rows = listRows(table.name());
+        if (!table.name().equals("pg_attribute")) {
+            return convertRows(table, listRows(table.name()));
+        }
+        List<RowBatch> batches = new ArrayList<>();
+        List<Map<String, Object>> pendingRows = new ArrayList<>();
+        SchemaRows otherRows = new SchemaRows(catalog, searchPath, cluster, memory, rows -> {
+            pendingRows.addAll(rows);
+            if (pendingRows.size() >= ATTRIBUTE_BATCH_ROW_COUNT) {
+                batches.add(convertRows(table, pendingRows));
+                pendingRows.clear();
+            }
+        });
+        schemaRows = Objects.requireNonNullElse(schemaRows, otherRows);
+        batches.add(convertRows(table, pendingRows));
+        return RowBatch.concatenate(table.getColumnTypes(), batches);
+    }
+
+    private RowBatch convertRows(TableDefinition table, List<Map<String, Object>> rows) {
+        memory.chargeBytes((long) VECTOR_COPY_COUNT
+                * Long.BYTES
+                * rows.size()
+                * table.columns().size());
         UserObjectNames names = new UserObjectNames(catalog, searchPath);
         List<ColumnVector> vectors = new ArrayList<>();
         for (ColumnDefinition column : table.columns()) {
@@ -90,7 +120,7 @@ public final class SystemRows {
     private List<Map<String, Object>> listRows(String tableName) {
         if (SCHEMA_TABLES.contains(tableName)) {
             if (schemaRows == null) {
-                schemaRows = new SchemaRows(catalog, searchPath, cluster);
+                schemaRows = new SchemaRows(catalog, searchPath, cluster, memory, null);
             }
             return Stream.concat(listBuiltInRows(tableName).stream(), schemaRows.listRows(tableName).stream())
                     .toList();

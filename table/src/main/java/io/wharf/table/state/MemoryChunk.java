@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -409,15 +410,10 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     @Override
     public KeyIndex loadKeyIndex() {
-        if (isSpilled()) {
-            // A search for duplicate keys holds the indexes of all chunks.
-            SpilledRows.requireFreeMemory();
-        }
-        byte[] content = KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(decodeColumns(keyIndex.getKeyColumns())));
-        if (isSpilled()) {
-            SpilledRows.chargeUntilCollected(content, content.length);
-        }
-        return new KeyIndex(ByteBuffer.wrap(content));
+        Supplier<byte[]> encoder =
+                () -> KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(decodeColumns(keyIndex.getKeyColumns())));
+        // A search for duplicate keys holds the indexes of all chunks.
+        return new KeyIndex(ByteBuffer.wrap(isSpilled() ? SpilledRows.encodeWithinShare(encoder) : encoder.get()));
     }
 
     @Override

@@ -22,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /** The columns of a tail chunk in a mapped file. The file has no name, so its space is free once the chunk is unreachable. Thread-safe. */
@@ -77,8 +78,15 @@ final class SpilledRows {
         return vector;
     }
 
-    /** Counts {@code copy}, which was made from spilled rows, for as long as it is in the heap. */
-    static void chargeUntilCollected(Object copy, long sizeBytes) {
+    /** Runs {@code encoder}, which reads spilled rows, or throws 53000. Calls take turns, so that each sees the charges of the others. */
+    static synchronized byte[] encodeWithinShare(Supplier<byte[]> encoder) {
+        requireFreeMemory();
+        byte[] content = encoder.get();
+        chargeUntilCollected(content, content.length);
+        return content;
+    }
+
+    private static void chargeUntilCollected(Object copy, long sizeBytes) {
         RELOADED_ROWS.addBytes(sizeBytes);
         CLEANER.register(copy, () -> RELOADED_ROWS.addBytes(-sizeBytes));
     }
