@@ -135,6 +135,16 @@ class OwnerRightsTest extends AccessTestBase {
     }
 
     @Test
+    void restoreUnderAFormerNameNeedsOwnership() {
+        local.execute("GRANT SELECT ON accounts TO PUBLIC; GRANT CREATE ON SCHEMA public TO PUBLIC");
+        String sql = "RESTORE TABLE accounts TO VERSION AS OF "
+                + local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TABLE accounts RENAME TO old_accounts");
+        first.expectError(sql, "42501");
+        local.execute(sql);
+    }
+
+    @Test
     void refreshNeedsUsageOnTheSchemasThatAFunctionNames() {
         replaceBody("SELECT amount::text FROM payroll.bonuses");
         first.expectError("REFRESH MATERIALIZED VIEW own.without_table", "42501");

@@ -67,6 +67,14 @@ final class StatementChecker {
     }
 
     private void checkChanges(BoundStatement statement) {
+        if (statement.command() instanceof Command.CloneTable clone
+                && clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)) {
+            // A table that was renamed since is restored as a new one, which no change below relates to it.
+            statement
+                    .pastTables()
+                    .forEach(source ->
+                            catalog.findRelation(source.definition().id()).ifPresent(this::requireOwnership));
+        }
         Command.ChangeSchema schemaChange = CommandQueries.findSchemaChange(statement.command());
         List<Write> writes = CommandQueries.listWrites(statement.command());
         if (schemaChange != null) {
