@@ -22,6 +22,7 @@ public enum FormatFeature {
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     SILENT_NODE_REMOVAL(5, "replacing a silent storage node that is being removed"),
+    JOIN_STAMPS(5, "recognizing a storage disk from a copy of the cluster"),
     VOTE_BATCHES(2, "a batch of storage votes"),
     DRAINING_STATE(3, "the node state draining"),
     QUERY_REPLAY(4, "replaying a group's queries on a starting node"),

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes every row except the content to a second database, the mirror, so that the node still knows its votes after damage to
- * any file of its records. The mirror is synced only when it is closed. Until then it is complete only while the kernel that
+ * any file of its records. The mirror is synced only periodically. Until it is closed, it is complete only while the kernel that
  * buffers its writes runs. An empty marker file states which of the two holds. A failed file system loses unsynced writes
  * without a reboot, so a file beside the mirror, which is synced periodically, also holds the number of its last batch.
  */
@@ -94,6 +94,16 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
         }
     }
 
+    /** Opens the mirror of the previous run for reading, whatever writes it has lost. */
+    static RocksRowStore openIncompleteMirror(NodeDirectory directory) throws IOException {
+        return RocksRowStore.openIncompleteRows(directory, directory.openSubdirectory(DIRECTORY_NAME));
+    }
+
+    /** Bounds what the mirror loses in a crash of the machine. */
+    void syncMirror() throws IOException {
+        mirror.syncLog();
+    }
+
     private static SequenceFile openSequenceFile(Path mirrorPath) throws IOException {
         return new SequenceFile(mirrorPath.resolveSibling(SEQUENCE_FILE_NAME));
     }
@@ -156,6 +166,11 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
     @Override
     public void scanRows(ByteString prefix, ByteString firstKey, BiPredicate<ByteString, ByteString> visitor) {
         records.scanRows(prefix, firstKey, visitor);
+    }
+
+    @Override
+    public void preserveDisk() {
+        records.preserveDisk();
     }
 
     @Override

@@ -71,7 +71,7 @@ final class NodeDirectory {
         }
     }
 
-    private Path getClusterFormatFile() {
+    Path getClusterFormatFile() {
         return config.directory().resolve("CLUSTER_FORMAT");
     }
 
@@ -106,7 +106,7 @@ final class NodeDirectory {
         return "wharf storage format " + FORMAT_VERSION + ", node " + config.nodeIndex() + suffix;
     }
 
-    private Path getIdentityFile() {
+    Path getIdentityFile() {
         return config.directory().resolve("IDENTITY");
     }
 

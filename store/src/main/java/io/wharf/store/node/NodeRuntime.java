@@ -103,6 +103,7 @@ final class NodeRuntime implements AutoCloseable {
                 "sequence",
                 () -> repeatTask(SEQUENCE_SYNC_INTERVAL, () -> {
                     rows.syncSequenceFile();
+                    mirroredRows.syncMirror();
                     mirroredRows.syncSequenceFile();
                 }));
         startThread("reclaim", () -> repeatTask(RECLAIM_INTERVAL, blobs::reclaimSpace));

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -83,6 +84,7 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private final CompactRangeOptions compactionOptions;
     private final SequenceFile sequenceFile;
     private long batchNumber;
+    private boolean isPreserved;
 
     /** The bytes of the completions since the disk last had space. */
     private long completionBytes;
@@ -409,6 +411,23 @@ final class RocksRowStore implements RowStore, AutoCloseable {
                 completionBytes = 0;
             }
             sequenceFile.writeSequenceNumber(database.getLatestSequenceNumber());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (RocksDBException e) {
+            throw convertException(e);
+        }
+    }
+
+    @Override
+    public synchronized void preserveDisk() {
+        if (isPreserved) {
+            return;
+        }
+        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            DiscardedDirectory copy = new DiscardedDirectory(directory);
+            checkpoint.createCheckpoint(copy.getRecordsPath().toString());
+            copy.finishCopy();
+            isPreserved = true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (RocksDBException e) {

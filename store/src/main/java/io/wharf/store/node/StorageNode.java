@@ -156,21 +156,38 @@ public final class StorageNode implements AutoCloseable {
         int lostValueCount;
         try (ContentFileReader content = new ContentFileReader(directory)) {
             try (RocksRowStore source = RocksRowStore.openCorruptRows(directory)) {
-                lostValueCount = copyReadableRows(source, content);
+                lostValueCount = copyReadableRows(source, content, true);
             } catch (CorruptRecordException e) {
                 LOG.warn("reading the mirror of the records in {}: {}", config.directory(), e.getMessage());
-                try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory)) {
-                    lostValueCount = copyReadableRows(mirror, content);
-                }
+                lostValueCount = copyMirroredRows(content);
             }
         }
         directory.installSalvagedRecords();
         return lostValueCount;
     }
 
-    private int copyReadableRows(RocksRowStore source, ContentFileReader content) throws IOException {
+    private int copyMirroredRows(ContentFileReader content) throws IOException {
+        try (RocksRowStore mirror = MirroredRowStore.openCompleteMirror(directory)) {
+            return copyReadableRows(mirror, content, true);
+        } catch (CorruptRecordException e) {
+            LOG.warn(
+                    "the node in {} rejoins as an empty one, and keeps what its mirror holds until then: {}",
+                    config.directory(),
+                    e.getMessage());
+            try (RocksRowStore mirror = MirroredRowStore.openIncompleteMirror(directory)) {
+                return copyReadableRows(mirror, content, false);
+            }
+        }
+    }
+
+    private int copyReadableRows(RocksRowStore source, ContentFileReader content, boolean isComplete)
+            throws IOException {
         try (RocksRowStore target = new RocksRowStore(directory, directory.createSalvageDirectory())) {
-            return RowSalvage.copyRows(source, content::findRow, target);
+            int lostValueCount = RowSalvage.copyRows(source, content::findRow, target);
+            if (!isComplete) {
+                RowSalvage.markIncomplete(target);
+            }
+            return lostValueCount;
         }
     }
 

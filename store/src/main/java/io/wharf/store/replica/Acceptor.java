@@ -90,11 +90,17 @@ final class Acceptor {
                 removeRecords(request.getDiscardRecords().getRecordsList());
                 setState(status.getState().toBuilder().setDamaged(true));
             }
-            case DISCARD_VOID_RECORDS ->
+            case DISCARD_VOID_RECORDS -> {
+                if (!status.getState().getDamaged()) {
+                    rows.preserveDisk();
+                }
                 removeRecords(request.getDiscardVoidRecords().getRecordsList());
+            }
+            case STORE_JOIN_STAMP -> setState(JoinStamps.applyRequest(status.getState(), request.getStoreJoinStamp()));
             case ADOPT_PURGED_EPOCH ->
                 setState(mergePurgeEpochs(request.getAdoptPurgedEpoch(), request.getAdoptPurgedEpoch())
                         .clearUnidentified()
+                        .clearPartlySalvaged()
                         .setDamaged(true));
             case START_VOTING -> startVoting(request.getStartVoting());
             case FINISH_HANDOVER -> {
@@ -329,6 +335,7 @@ final class Acceptor {
     /** Ends a rejoin. {@code sources} is the merged state of the peers, without a synced epoch after a pairing. */
     private void startVoting(ShardState sources) {
         ShardState.Builder state = mergeEpochs(sources).setVersion(sources.getVersion());
+        JoinStamps.mergeStamps(state, sources);
         // A fence of the excluded node during the copy has cleared the exclusion, and with it the completeness.
         setState(state.setDamaged(false).setComplete(sources.getComplete() && state.hasExcludedNode()));
         status = status.toBuilder()

@@ -125,6 +125,8 @@ final class Handover {
                 .clearExcludedNode()
                 .clearComplete()
                 .clearSyncedEpoch()
+                .clearStampedJoinEpoch()
+                .clearOwnStampIds()
                 .setVersion(DiskVersion.newBuilder()
                         .setJoinEpoch(Math.max(0, completeState.getSyncedEpoch() - 1))
                         .setChangeCount(Long.MAX_VALUE))

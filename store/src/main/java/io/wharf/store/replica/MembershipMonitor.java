@@ -1,11 +1,13 @@
 package io.wharf.store.replica;
 
+import io.wharf.common.FormatFeature;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
+import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -56,6 +58,7 @@ final class MembershipMonitor {
     void checkMembership() {
         Supplier<WitnessView> witnessPoll = WitnessView.startPoll(shard);
         Map<Integer, Peer> answering = Peer.pollReplicas(shard);
+        removeRejectedDisks(answering);
         List<Integer> silentNodes = updateSilentNodes(answering.keySet());
         replica.getDeclaredLostNodes().removeAll(answering.keySet());
         Peer self = answering.remove(nodeIndex);
@@ -73,7 +76,45 @@ final class MembershipMonitor {
             if (shouldExclude(self, partner, thirdNode, silentNodes)) {
                 excludeNode(self, partner, thirdNode, witnesses);
             }
+        } else if (peers.size() == 2
+                && peers.stream().allMatch(peer -> peer.status().getVerified())
+                && new ShardLayout(shard.getLatestMap()).allowsFeature(FormatFeature.JOIN_STAMPS)) {
+            JoinStamps.stampReplica(self, peers);
         }
+    }
+
+    /** Removes the replicas whose records no rejoin may use, and handles the local one if it is among them. */
+    private void removeRejectedDisks(Map<Integer, Peer> answering) {
+        List<Peer> replicas = List.copyOf(answering.values());
+        Peer self = answering.get(nodeIndex);
+        answering.values().removeIf(member -> JoinStamps.checkDisk(member, replicas) != JoinStamps.Verdict.ACCEPTED);
+        if (self != null && !answering.containsKey(nodeIndex)) {
+            rejectLocalDisk(self, replicas);
+        } else if (self != null && replicas.size() == 2 && !replica.isDiskTrusted()) {
+            answering.values().removeIf(peer -> JoinStamps.areUnrelated(self, peer));
+        }
+    }
+
+    /** The local replica has not caught up since its start, so it drew its stamp before any of the statuses was requested. */
+    private void rejectLocalDisk(Peer self, List<Peer> replicas) {
+        if (JoinStamps.checkDisk(self, replicas) == JoinStamps.Verdict.DIVERGED) {
+            String cause =
+                    "its directory has been used in a copy of this cluster; start it with its own or an empty one";
+            replica.suspendReplica(cause);
+            LOG.error("shard {} refuses node {}: {}", shard.getShard().getFirstSlot(), nodeIndex, cause);
+            return;
+        }
+        Rejoin.preserveAbandonedDisk(replica, self, replicas);
+        // The replica may have begun to vote in a pairing.
+        self.applyFence(Fence.newBuilder().setStopVoting(true))
+                .callIfUnchanged(shard.createRequest()
+                        .setFinishHandover(ShardState.newBuilder()
+                                .setEpoch(self.getState().getEpoch())
+                                .setDamaged(true)
+                                .setUnidentified(true)));
+        LOG.warn(
+                "shard {} has rejoined on another disk of this node since, and keeps only the records that its peers confirm",
+                shard.getShard().getFirstSlot());
     }
 
     private static boolean needsRejoin(Peer self, List<Peer> peers, WitnessView witnesses) {

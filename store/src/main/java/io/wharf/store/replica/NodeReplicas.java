@@ -213,6 +213,9 @@ public final class NodeReplicas {
         if (replica == null) {
             return reportMap(Reply.Code.OTHER_VERSION, request, assignment);
         }
+        if (replica.findSuspensionCause().isPresent()) {
+            return Messages.createReply(Reply.Code.UNREACHABLE);
+        }
         if (request.hasDeclareLostNode()) {
             replica.getDeclaredLostNodes().add(request.getDeclareLostNode());
             return Messages.createReply(Reply.Code.OK);

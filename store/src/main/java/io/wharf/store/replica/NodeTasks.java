@@ -114,6 +114,12 @@ public final class NodeTasks {
         if (router.isRefusedAsForeign()) {
             return Optional.of(FOREIGN_DISK_MESSAGE);
         }
+        Optional<String> suspensionCause = assignment.replicas().values().stream()
+                .flatMap(replica -> replica.findSuspensionCause().stream())
+                .findFirst();
+        if (suspensionCause.isPresent()) {
+            return suspensionCause;
+        }
         // Every version after the initial one has a cluster id.
         if (confirmedVersion == 0
                 || assignment.getMapVersion() < Math.max(confirmedVersion, ShardLayout.INITIAL_VERSION + 1)) {

@@ -84,6 +84,10 @@ final class RecordTable {
         return rows.hasSpace();
     }
 
+    void preserveDisk() {
+        rows.preserveDisk();
+    }
+
     void putState(ShardState state) {
         batch.put(stateKey, Optional.of(state.toByteString()));
     }

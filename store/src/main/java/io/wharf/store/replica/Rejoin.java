@@ -1,6 +1,7 @@
 package io.wharf.store.replica;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
@@ -44,7 +45,7 @@ final class Rejoin {
     /** Throws {@link StoreUnavailableException} with the reason if a rejoin is not safe or not possible now. */
     void rejoinShard(boolean trustDisk, boolean acceptDataLoss) {
         TrustedHistory.checkSameHistory(listParticipants());
-        if (spreadTrustedHistory()) {
+        if (spreadTrustedHistory(acceptDataLoss)) {
             return;
         }
         Optional<Peer> completePeer =
@@ -85,11 +86,14 @@ final class Rejoin {
     }
 
     /** Returns whether a participant has adopted a newer history, after which the statuses must be polled again. */
-    private boolean spreadTrustedHistory() {
+    private boolean spreadTrustedHistory(boolean acceptDataLoss) {
         for (Peer target : listParticipants()) {
             Optional<Peer> source = TrustedHistory.findNewerSource(target, listIntactParticipants());
             if (source.isPresent()) {
                 boolean isLocal = target.node() == self.node();
+                if (!(isLocal && acceptDataLoss) && !isDamaged(target)) {
+                    checkNoCommitIsDiscarded(target, source.get());
+                }
                 // The new generation voids the delayed copies of an earlier rejoin.
                 TrustedHistory.adoptHistory(
                         isLocal && !self.status().getVoting()
@@ -101,6 +105,33 @@ final class Rejoin {
             }
         }
         return false;
+    }
+
+    private void checkNoCommitIsDiscarded(Peer target, Peer source) {
+        Optional<ByteString> lostKey = TrustedHistory.findLostLogEntry(target, source);
+        if (lostKey.isEmpty()) {
+            return;
+        }
+        String cause = "node " + target.node() + " holds acknowledged writes, such as "
+                + lostKey.get().toStringUtf8()
+                + ", that its peers lacked when --trust-disk was used; rebuild them from this node, or start it with"
+                + " --accept-data-loss to discard those writes";
+        if (target.node() == self.node()) {
+            localReplica.suspendReplica(cause);
+            LOG.error(cause);
+        }
+        throw new StoreUnavailableException(cause, null);
+    }
+
+    /** Preserves a disk that a rebuild with {@code --accept-data-loss} has given up, since it may hold the lost writes. */
+    static void preserveAbandonedDisk(Replica localReplica, Peer self, List<Peer> peers) {
+        if (!self.getState().getDamaged()
+                && peers.stream()
+                        .anyMatch(peer -> peer.getState().getPurgedEpoch()
+                                        - self.getState().getPurgePreparedEpoch()
+                                >= REBUILD_EPOCH_INCREMENT / 2)) {
+            localReplica.getQueries().preserveDisk();
+        }
     }
 
     /** A lost node never answers. It counts as the one bad disk, so the local one is current. */
@@ -274,7 +305,8 @@ final class Rejoin {
                 .toList();
         fenceReplicas(Fence.newBuilder());
         // A concurrent rejoin of damagedPeer must not leave it voting on a disk that this rebuild outdates.
-        var _ = damagedPeer.applyFence(Fence.newBuilder().setStopVoting(true));
+        Peer stoppedPeer = damagedPeer.applyFence(Fence.newBuilder().setStopVoting(true));
+        List.of(self, stoppedPeer).forEach(this::restoreSalvagedRecords);
         // Until the copy is finished, a lost disk that returns still restores its writes.
         copyFromSources();
         outdateOtherDisks();
@@ -283,6 +315,17 @@ final class Rejoin {
                 "shard {} was rebuilt from node {} alone; writes that this node had missed are lost",
                 shard.getShard().getFirstSlot(),
                 sources.getFirst().node());
+    }
+
+    /** Gives the one source the writes that it had missed and that {@code replica} has salvaged, unless those predate a purge. */
+    private void restoreSalvagedRecords(Peer replica) {
+        ShardState state = replica.getState();
+        ShardState sourceState = sources.getFirst().getState();
+        if (state.getPartlySalvaged()
+                && state.getPurgePreparedEpoch() >= sourceState.getPurgedEpoch()
+                && state.getTrustedEpoch() == sourceState.getTrustedEpoch()) {
+            RecordCopy.copyHigherRecords(sources.getFirst(), List.of(replica), RecordCopy.LostValues.SKIP);
+        }
     }
 
     /**
@@ -365,6 +408,7 @@ final class Rejoin {
     private boolean copyFromSources() {
         long purgedEpoch = getMaxEpoch(ShardState::getPurgedEpoch);
         if (isOutdated(self)) {
+            preserveAbandonedDisk(localReplica, self, sources);
             // The disk may hold values whose tombstones are purged, so it keeps only what its peers confirm.
             sources.forEach(source -> RecordCopy.discardDifferingRecords(self, source));
             self.callInGeneration(shard.createRequest().setAdoptPurgedEpoch(purgedEpoch));
@@ -411,9 +455,11 @@ final class Rejoin {
     }
 
     private ShardState.Builder createVotingState() {
-        return ShardState.newBuilder()
+        ShardState.Builder state = ShardState.newBuilder()
                 .setVersion(DiskVersion.newBuilder().setJoinEpoch(fenceEpoch))
                 .setPairingEpoch(getMaxEpoch(ShardState::getPairingEpoch));
+        sources.forEach(source -> JoinStamps.mergeStamps(state, source.getState()));
+        return state;
     }
 
     /** Returns whether the replica's records are unidentified, or predate a purge for which all three replicas were prepared. */

@@ -6,8 +6,10 @@ import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A node's replica of one version of a shard. Only the acceptor is confined to the writing thread. */
 final class Replica {
@@ -21,6 +23,7 @@ final class Replica {
     private volatile boolean restored;
     private volatile boolean superseded;
     private volatile boolean diskTrusted;
+    private volatile @Nullable String suspensionCause;
 
     Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
         this.shard = shard;
@@ -43,6 +46,7 @@ final class Replica {
                 predecessor.acceptor, state, Shards.listMemberNodes(shard).contains(nodeIndex));
         restored = predecessor.restored && status.getVoting();
         diskTrusted = predecessor.diskTrusted;
+        suspensionCause = predecessor.suspensionCause;
     }
 
     MapShard getShard() {
@@ -94,6 +98,15 @@ final class Replica {
     /** Applies {@code --trust-disk} until the replica votes, in this or a later version of the shard. */
     void trustDisk() {
         diskTrusted = true;
+    }
+
+    /** Keeps the replica and its records out of the shard until the node restarts. Its peers treat it as silent. */
+    void suspendReplica(String cause) {
+        suspensionCause = cause;
+    }
+
+    Optional<String> findSuspensionCause() {
+        return Optional.ofNullable(suspensionCause);
     }
 
     boolean isDiskTrusted() {

@@ -29,6 +29,7 @@ public final class RequestRules {
                     PREPARE_PURGE_EPOCH,
                     PURGE,
                     FINISH_HANDOVER,
+                    STORE_JOIN_STAMP,
                     ADOPT_MAP,
                     WITNESS,
                     DROP_RECORDS -> true;

@@ -3,6 +3,8 @@ package io.wharf.store.replica;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.KeyRecord;
+import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.Records;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +66,32 @@ public final class RowSalvage {
         }
         salvage.writeBatch();
         return salvage.lostValueCount;
+    }
+
+    /**
+     * Marks {@code rows}, which were copied from a source that may lack its last writes. Their replicas count as empty ones, and
+     * their records serve only a rebuild with {@code --accept-data-loss}.
+     */
+    public static void markIncomplete(RowStore rows) {
+        Map<ByteString, Optional<ByteString>> changes = new HashMap<>();
+        rows.scanRows(NodeRows.STATE_ROW_PREFIX, NodeRows.STATE_ROW_PREFIX, (rowKey, row) -> {
+            ShardState state = Messages.parseMessage(ShardState.parser(), row);
+            ShardState markedState = ShardState.newBuilder()
+                    .setEpoch(state.getEpoch())
+                    .setPurgePreparedEpoch(state.getPurgePreparedEpoch())
+                    .setTrustedEpoch(state.getTrustedEpoch())
+                    .setAwaitsHandover(state.getAwaitsHandover())
+                    .setPartlySalvaged(!state.getDamaged() || state.getPartlySalvaged())
+                    .setDamaged(true)
+                    .setUnidentified(true)
+                    .build();
+            changes.put(rowKey, Optional.of(markedState.toByteString()));
+            return true;
+        });
+        if (changes.isEmpty()) {
+            throw new CorruptRecordException("the incomplete rows have no state of a replica", null);
+        }
+        rows.writeRows(changes);
     }
 
     private void copyPartition(RecordTable sourceTable, RecordTable targetTable) {

@@ -1,19 +1,27 @@
 package io.wharf.store.replica;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Ballot;
 import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
+import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.MapRegister;
 import io.wharf.store.protocol.Messages;
+import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.replica.Differences.Difference;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,6 +113,51 @@ final class TrustedHistory {
             fence.setExcludedNode(target.getState().getExcludedNode());
         }
         var _ = storeEpoch(target, fence);
+    }
+
+    /**
+     * Returns a log entry of {@code target} that was acknowledged, and that the history of {@code source} lacks. A single void entry
+     * may be an unfinished write, but its successor is written only after it is chosen.
+     */
+    static Optional<ByteString> findLostLogEntry(Peer target, Peer source) {
+        long epoch = getEpoch(source);
+        Set<ByteString> lostKeys = new TreeSet<>(Records.KEY_ORDER);
+        Differences.findDifferences(target, source, differences -> {
+            List<ByteString> keys = differences.stream()
+                    .filter(difference -> LogKeys.isLogKey(difference.key()) && isVoid(target, difference, epoch))
+                    .map(Difference::key)
+                    .toList();
+            Streams.forEachPair(
+                    fetchRecords(target, keys).stream(), fetchRecords(source, keys).stream(), (local, remote) -> {
+                        if (Records.isLive(local)
+                                && !mayContainWrite(remote, local.getValue().getWriteId())) {
+                            lostKeys.add(local.getKey());
+                        }
+                    });
+        });
+        return lostKeys.stream()
+                .filter(key -> lostKeys.contains(LogKeys.getNextKey(key)))
+                .findFirst();
+    }
+
+    private static boolean mayContainWrite(KeyRecord record, Ballot writeId) {
+        return record.getValueLost()
+                || record.getValue().getDeleted()
+                || record.getValue().getWriteId().equals(writeId)
+                || record.getValue().getAncestorsList().contains(writeId);
+    }
+
+    /** Returns the record of each of {@code keys}, without its content. */
+    private static List<KeyRecord> fetchRecords(Peer replica, List<ByteString> keys) {
+        List<KeyRecord> records = new ArrayList<>();
+        while (records.size() < keys.size()) {
+            Request.Builder request = replica.shard().createRequest().setOmitContent(true);
+            keys.subList(records.size(), Math.min(keys.size(), records.size() + KEYS_PER_REQUEST))
+                    .forEach(key ->
+                            request.getFetchRecordsBuilder().addRecordsBuilder().setKey(key));
+            records.addAll(replica.queryReplica(request).getRecordsList());
+        }
+        return records;
     }
 
     private static Peer storeEpoch(Peer replica, Fence.Builder fence) {

@@ -134,6 +134,10 @@ final class SimulatedDisk implements RowStore, BlobStore {
                 (key, value) -> rows.compute(ByteString.copyFrom(key.toByteArray()), (_, _) -> value.orElse(null)));
     }
 
+    /** No simulated operator reads the copy; DiscardedWritesTest covers it on real disks. */
+    @Override
+    public void preserveDisk() {}
+
     @Override
     public boolean hasReservedSpace() {
         return hasSpace();

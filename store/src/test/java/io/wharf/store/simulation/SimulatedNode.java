@@ -226,6 +226,11 @@ final class SimulatedNode {
         return isRunning() && tasks.isUp();
     }
 
+    /** Returns an empty string if the node is up. */
+    String getRecoveryCause() {
+        return tasks.findRecoveryCause().orElse("");
+    }
+
     boolean excludesNode(int node) {
         return replicas.listStates().stream().anyMatch(state -> Records.excludesNode(state, node));
     }

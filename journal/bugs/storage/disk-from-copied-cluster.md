@@ -1,0 +1,17 @@
+# One disk from a copy of the cluster replaced acknowledged commits
+
+**Found by** the model-run developer who fixed [foreign disks](foreign-storage-disk.md); a model-run tester of storage reproduced it.
+
+**Symptom.** A stopped cluster was copied, and both ran. A node of the original then started on the copy's disk. It became `up`, and the copy's rows replaced the original's.
+
+**Cause.** A copy keeps the cluster id, and nothing recorded that the histories had diverged. The copy's ballots were higher.
+
+**Fix.** After each rejoin, a replica stores a numbered random stamp on all three replicas (`JoinStamps`). Every copy has to start, so it draws other stamps. A disk whose stamp the peers do not know stays out and keeps its data. One for which they know a later stamp is provably old. Two restarted replicas that do not know each other's stamps do not pair.
+
+**Rejected.** Comparing epochs: either cluster may be ahead. Emptying every disk with an unknown stamp: beside two rolled-back disks, that would destroy the only current one. A replica therefore keeps the ids of its last 8 stamps, by which it recognizes old peers.
+
+**Limits**, by reading. The stamps need cluster format version 5, and all three nodes of the copy running together once. A copy of a running cluster is not recognized if all nodes of the original then restart for the first time, with the wrong disk among them: that equals two old disks. A later shard map of the copy still spreads.
+
+**Cost.** Four small writes after each rejoin, and up to about 130 bytes in a replica's state and in each reply. More old disks are provably old, and so need both peers.
+
+**Tests.** `CopiedDiskScenarioTest`. `UnrecognizedDiskTest` is expected to fail. The simulation's runs with the latest format use the stamps.
