@@ -10,4 +10,4 @@
 
 **Cost:** A change of over a 24th of the heap stops the subscription. Two kills during one copy or backlog suspend it for a while.
 
-**Test:** `SubscriptionIntegrityTest.refusesARowThatExceedsTheHeap`; `TaskAttemptsTest` for the suspension.
+**Test:** `SubscriptionIntegrityTest.refusesARowThatExceedsTheHeap` and `SubscriptionSuspensionTest`.
