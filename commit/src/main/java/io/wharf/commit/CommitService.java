@@ -211,11 +211,16 @@ public final class CommitService implements AutoCloseable {
 
     /** Like {@link ClusterFormat#requireFeature}, but it reads the catalog before it refuses. */
     public void requireFeature(FormatFeature feature) {
+        refreshFormat(feature.getFormatVersion()).requireFeature(feature);
+    }
+
+    /** Returns the cluster format, after reading the catalog if the known version is below {@code minVersion}. */
+    public ClusterFormat refreshFormat(int minVersion) {
         ClusterFormat format = getEnvironment().getClusterFormat();
-        if (!format.allowsFeature(feature)) {
+        if (format.getVersion() < minVersion) {
             node.membership().refreshTopology(Duration.ZERO);
         }
-        format.requireFeature(feature);
+        return format;
     }
 
     /** Returns the server on the node's RPC port. Other services may register method ids from 100. */

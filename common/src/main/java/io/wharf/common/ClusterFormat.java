@@ -49,12 +49,17 @@ public final class ClusterFormat {
 
     /** Throws 55000 unless {@code feature} may be written. */
     public void requireFeature(FormatFeature feature) {
+        requireVersion(feature.getDescription(), feature.getFormatVersion());
+    }
+
+    /** Throws 55000, with a message about {@code subject}, if the version is below {@code minVersion}. */
+    public void requireVersion(String subject, int minVersion) {
         int currentVersion = getVersion();
-        if (currentVersion < feature.getFormatVersion()) {
+        if (currentVersion < minVersion) {
             throw new WharfException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "%s needs cluster format version %d, but the cluster has version %d; upgrade all nodes, then run wharf cluster finalize-upgrade"
-                            .formatted(feature.getDescription(), feature.getFormatVersion(), currentVersion));
+                            .formatted(subject, minVersion, currentVersion));
         }
     }
 }

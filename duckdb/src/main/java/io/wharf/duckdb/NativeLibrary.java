@@ -2,7 +2,6 @@ package io.wharf.duckdb;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -13,9 +12,7 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 
 /** Loads the DuckDB library that the JDBC driver's jar contains, and links calls into it and out of it. */
@@ -91,21 +88,11 @@ final class NativeLibrary {
     }
 
     private static Library loadLibrary() {
-        String architecture = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "amd64";
-        String resourceName = "/libduckdb_java.so_linux_" + architecture;
-        try (InputStream resource = NativeLibrary.class.getResourceAsStream(resourceName)) {
-            if (resource == null) {
-                throw new IllegalStateException("the DuckDB library " + resourceName + " is not on the class path");
-            }
-            Path file = Files.createTempFile("wharf-duckdb", ".so");
-            try {
-                Files.copy(resource, file, StandardCopyOption.REPLACE_EXISTING);
-                SymbolLookup symbols = SymbolLookup.libraryLookup(file, Arena.global());
-                return new Library(symbols, new ImportTable(file, symbols, "duckdb_open_ext"));
-            } finally {
-                // The mapping outlives the file, so a killed process leaves nothing behind.
-                Files.delete(file);
-            }
+        try {
+            Path file = LibraryFile.openFile();
+            // The overload for a Path would resolve the link, whose target is deleted.
+            SymbolLookup symbols = SymbolLookup.libraryLookup(file.toString(), Arena.global());
+            return new Library(symbols, new ImportTable(file, symbols, "duckdb_open_ext"));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -28,10 +28,14 @@ class FormatGateTest {
                     new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of())) {
                 session.execute(
                         "CREATE TABLE t (c \"char\", cs \"char\"[]); INSERT INTO t VALUES ('a', '{b,NULL}'), (NULL, NULL)");
+                session.execute("CREATE TABLE numbered (id serial, other int GENERATED ALWAYS AS IDENTITY)");
                 for (String sql : List.of(
+                        "CREATE VIEW ranges AS SELECT isempty(int4range(1, 2))",
                         "UPDATE t SET c = 'é'",
                         "INSERT INTO t VALUES ('a', '{a,é}')",
                         "ALTER TABLE t ADD d \"char\" DEFAULT 'é'",
+                        "ALTER TABLE t ADD n numeric DEFAULT 1e20",
+                        "ALTER TABLE t ADD ns numeric[] DEFAULT '{1,-1e20}'",
                         "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
                         "CREATE POLICY p ON t USING (true)",
                         "GRANT SELECT (c) ON t TO PUBLIC",
@@ -49,6 +53,43 @@ class FormatGateTest {
                 }
                 assertThat(session.queryValue("SELECT count(*) FROM t WHERE c < 'é'"))
                         .isEqualTo("1");
+            }
+        }
+    }
+
+    @Test
+    void refusesStoredCallsOfFunctionsThatAnEarlierReleaseLacks(@TempDir Path directory) {
+        try (TestCluster cluster = new TestCluster(
+                directory,
+                WriteLimits.createDefault(),
+                SessionMemory.Limits.createDefault(),
+                null,
+                true,
+                FormatFeature.USER_OBJECTS.getFormatVersion())) {
+            cluster.createDatabase("gated");
+            try (TestSession session =
+                    new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of())) {
+                session.execute("CREATE TABLE t (b bytea, crc32 text DEFAULT 'crc32(b)')");
+                session.execute("CREATE VIEW earlier AS SELECT crc32, isempty(int4range(1, 2)) FROM t");
+                session.execute("SELECT crc32(b) FROM t");
+                List<String> statements = List.of(
+                        "CREATE VIEW v AS SELECT pg_catalog.CRC32 (b) FROM t",
+                        "CREATE MATERIALIZED VIEW m AS SELECT approx_count_distinct(b) FROM t",
+                        "ALTER TABLE t ADD d bigint DEFAULT crc32('a'::bytea)",
+                        "ALTER TABLE t ADD CHECK (crc32(b) > 0)",
+                        "CREATE TABLE g (b bytea, c bigint GENERATED ALWAYS AS (crc32(b)) STORED)",
+                        "CREATE INDEX ON t (crc32(b))",
+                        "CREATE INDEX ON t (b) WHERE crc32(b) > 0",
+                        "CREATE POLICY p ON t USING (crc32(b) > 0)",
+                        "CREATE DOMAIN checked bytea CHECK (crc32(VALUE) > 0)",
+                        "CREATE FUNCTION f(b bytea) RETURNS bigint RETURN crc32(b)");
+                for (String sql : statements) {
+                    assertThat(session.expectError(sql, "55000")).hasMessageContaining("finalize-upgrade");
+                }
+
+                cluster.getCatalog()
+                        .updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
+                statements.forEach(session::execute);
             }
         }
     }

@@ -9,6 +9,7 @@ import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;
+import io.wharf.server.node.NodeDirectory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -39,6 +40,31 @@ class InterruptedCommandTest {
             }
 
             assertThat(status.get().get("databases").findValuesAsText("name")).containsExactly("wharf");
+        }
+    }
+
+    @Test
+    void restartCompletesAnInterruptedRestartOfALaterNode(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, "ingest", "etl");
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Path substituteDirectory = cluster.getDirectory().resolve("etl-0_substitute");
+            // The paused node does not stop, so the command waits with a running substitute.
+            cluster.pauseNode("etl-0");
+            Future<?> restart = executor.submit(() -> cluster.runWharf("cluster", "restart", "etl-0"));
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> !findProcesses(substituteDirectory).isEmpty()
+                            && new NodeDirectory(substituteDirectory)
+                                    .findProcess()
+                                    .isPresent());
+            findProcesses(substituteDirectory).getFirst().parent().orElseThrow().destroyForcibly();
+            assertThatThrownBy(restart::get).isInstanceOf(ExecutionException.class);
+            cluster.resumeNode("etl-0");
+
+            assertThat(cluster.runWharf("cluster", "restart", "ingest-0", "etl-0"))
+                    .contains("ingest-0", "etl-0");
+
+            assertThat(findProcesses(substituteDirectory)).isEmpty();
+            assertThat(cluster.queryLong("etl-0", "SELECT 1")).isOne();
         }
     }
 

@@ -317,6 +317,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
         change.ifPresent(ddl -> SchemaFeatures.listRequiredFeatures(ddl.changes())
                 .forEach(session.services.commitService()::requireFeature));
+        change.ifPresent(ddl -> FunctionVersions.listRequiredVersions(ddl.changes())
+                .forEach((name, version) -> session.services
+                        .commitService()
+                        .refreshFormat(version)
+                        .requireVersion("a stored call of " + name, version)));
         change.ifPresent(this::recordTemporaryOwners);
         if (command instanceof AccessEdit) {
             lastEditUser = access.getPrincipal();

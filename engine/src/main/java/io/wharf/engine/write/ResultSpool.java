@@ -2,6 +2,7 @@ package io.wharf.engine.write;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.common.DiskErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -111,7 +112,7 @@ final class ResultSpool implements RowStream {
 
     private WharfException createIoError(IOException cause) {
         return new WharfException(
-                SqlState.IO_ERROR,
+                DiskErrors.selectState(cause),
                 "could not use a result file in directory %s: %s".formatted(directory, cause.getMessage()),
                 cause);
     }

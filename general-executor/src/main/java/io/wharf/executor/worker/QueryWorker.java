@@ -8,6 +8,7 @@ import io.wharf.data.SqlType;
 import io.wharf.duckdb.DuckDbConnection;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.duckdb.LibraryFile;
 import io.wharf.sql.function.FloatAggregates;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.SketchAggregates;
@@ -59,6 +60,7 @@ public final class QueryWorker {
     }
 
     public static void main(String[] arguments) throws IOException {
+        LibraryFile.inheritFromParent();
         WorkerSettings settings = MessageSerialization.readValue(System.in, WorkerSettings.class);
         String token = MessageSerialization.readValue(System.in, String.class);
         Thread.ofPlatform().name("node-monitor").daemon().start(QueryWorker::exitAtEndOfInput);

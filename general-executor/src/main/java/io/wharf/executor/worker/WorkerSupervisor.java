@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.duckdb.LibraryFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,8 @@ public final class WorkerSupervisor implements AutoCloseable {
         }
         if (process == null || !process.isRunning()) {
             try {
+                // The worker loads this file, so that it needs no disk space for a copy.
+                var _ = LibraryFile.openFile();
                 process = new WorkerProcess(command, settings, directory, this::startProcess);
             } catch (IOException exception) {
                 throw new WharfException(

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.wharf.common.Cancellation;
 import io.wharf.data.SqlType;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,25 @@ class WorkerSupervisorTest {
                     .isInstanceOf(WorkerLostException.class)
                     .hasMessageContaining("restarted after an internal error of DuckDB");
             assertThat(queryValue(supervisor, "SELECT count(*) FROM range(5)")).isEqualTo(5L);
+        }
+    }
+
+    /** A copy of its own would need disk space at each restart. */
+    @Test
+    void startsWithoutUnpackingTheLibrary(@TempDir Path directory) throws IOException {
+        try (WorkerSupervisor supervisor =
+                new WorkerSupervisor(new WorkerSettings("unpacking", 1, 1 << 28, 1 << 28, false), directory)) {
+            assertThat(queryValue(supervisor, "SELECT count(*) FROM range(5)")).isEqualTo(5L);
+
+            ProcessHandle worker = ProcessHandle.current()
+                    .children()
+                    .filter(process -> process.info().commandLine().orElse("").endsWith("unpacking"))
+                    .findAny()
+                    .orElseThrow();
+            assertThat(Files.readAllLines(Path.of("/proc/" + worker.pid() + "/maps")))
+                    .filteredOn(mapping -> mapping.contains("wharf-duckdb"))
+                    .isNotEmpty()
+                    .noneMatch(mapping -> mapping.contains(directory.toString()));
         }
     }
 

@@ -3,8 +3,8 @@ package io.wharf.table.cache;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import com.google.protobuf.ByteString;
+import io.wharf.common.DiskErrors;
 import io.wharf.common.DiskReserve;
-import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.WriteBack;
 import io.wharf.common.memory.MemoryAccount;
@@ -296,14 +296,14 @@ final class BlockDirectory implements AutoCloseable {
     }
 
     private void evictIfDiskFull(IOException failure) {
-        if (isDiskFull(failure)) {
+        if (DiskErrors.isDiskFull(failure)) {
             evictBlocks(getSizeBytes() / 2);
         }
     }
 
     private WharfException convertFailure(IOException cause) {
         return new WharfException(
-                isDiskFull(cause) ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+                DiskErrors.selectState(cause),
                 "cannot access a cache file in %s: %s".formatted(directory, cause.getMessage()),
                 cause);
     }
@@ -507,10 +507,5 @@ final class BlockDirectory implements AutoCloseable {
 
     private static boolean isIndexInUse(CachedObject object) {
         return System.nanoTime() - object.getLastUseNanos() < INDEX_USE_NANOS;
-    }
-
-    /** Java exposes ENOSPC only through its message. */
-    private static boolean isDiskFull(IOException failure) {
-        return String.valueOf(failure.getMessage()).contains("No space left on device");
     }
 }
