@@ -6,7 +6,7 @@
 
 **Cause.** Each worker unpacked DuckDB's library at its start. `ResultSpool` reported every failure as an I/O error.
 
-**Fix.** The node keeps its unpacked library open, and workers load it through that descriptor. `DiskErrors` selects the SQLSTATE. A worker still needs an empty directory.
+**Fix.** The node keeps its unpacked library open, and workers load it through that descriptor. `DiskErrors` selects the SQLSTATE. In a first attempt, the file's name had the prefix of this module's jar, which workers of a packaged node then loaded instead. A worker still needs an empty directory.
 
 **Cost.** None.
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * stays open, so that a child process can load it on a full disk. Thread-safe.
  */
 public final class LibraryFile {
-    private static final String NAME_PREFIX = "wharf-duckdb";
+    /** No other file that a node has open, such as a jar of its class path, may have this prefix. */
+    private static final String NAME_PREFIX = "unpacked-libduckdb-";
 
     /** {@code file} only keeps the descriptor open. It is null if another process has that. */
     private record Descriptor(Path path, @Nullable RandomAccessFile file) {}

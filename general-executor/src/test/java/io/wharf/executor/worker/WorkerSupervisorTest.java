@@ -45,7 +45,7 @@ class WorkerSupervisorTest {
                     .findAny()
                     .orElseThrow();
             assertThat(Files.readAllLines(Path.of("/proc/" + worker.pid() + "/maps")))
-                    .filteredOn(mapping -> mapping.contains("wharf-duckdb"))
+                    .filteredOn(mapping -> mapping.contains("unpacked-libduckdb-"))
                     .isNotEmpty()
                     .noneMatch(mapping -> mapping.contains(directory.toString()));
         }
