@@ -19,6 +19,7 @@ public enum FormatFeature {
     CONSOLE_PORTS(3, "the port of a console in a node report"),
     SUBSCRIPTIONS(3, "a subscription"),
     ICEBERG_TABLES(3, "publishing a table for Iceberg readers"),
+    ICEBERG_REVISIONS(5, "counting the changes of a table's Iceberg setting"),
 
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     SILENT_NODE_REMOVAL(5, "replacing a silent storage node that is being removed"),

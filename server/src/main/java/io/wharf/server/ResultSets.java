@@ -5,6 +5,7 @@ import io.wharf.sql.command.ResultColumn;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,13 +15,16 @@ import org.postgresql.jdbc.PgResultSet;
 public final class ResultSets {
     private ResultSets() {}
 
-    /** Of the types, only numeric has its modifiers. An unknown type is text. */
+    /** Of the types, only numeric has its modifiers. An unknown type is text, or an array of text. */
     public static List<ResultColumn> readColumns(ResultSet rows) throws SQLException {
         ResultSetMetaData metadata = rows.getMetaData();
         List<ResultColumn> columns = new ArrayList<>();
         for (int number = 1; number <= metadata.getColumnCount(); number++) {
             SqlType type = SqlType.findByOid(rows.unwrap(PgResultSet.class).getColumnOID(number))
-                    .orElse(SqlType.TEXT);
+                    .orElse(null);
+            if (type == null) {
+                type = metadata.getColumnType(number) == Types.ARRAY ? SqlType.createArray(SqlType.TEXT) : SqlType.TEXT;
+            }
             if (Objects.requireNonNullElse(type.elementType(), type).equals(SqlType.NUMERIC)
                     && metadata.getPrecision(number) > 0) {
                 SqlType numeric = SqlType.createNumeric(metadata.getPrecision(number), metadata.getScale(number));

@@ -14,7 +14,7 @@ import java.util.concurrent.Semaphore;
 /** The memory and the disk that a node's loads and exports of bucket files share. Thread-safe. */
 public final class TransferResources {
     /** Enough for the row groups of common writers. */
-    private static final long DUCKDB_MEMORY_BYTES = 512 << 20;
+    public static final long DUCKDB_MEMORY_BYTES = 512 << 20;
 
     /** Each reader may hold a DuckDB instance, so this also bounds the memory outside the heap. */
     public static final int READER_COUNT = Math.clamp(

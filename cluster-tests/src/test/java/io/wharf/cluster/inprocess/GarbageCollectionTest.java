@@ -14,6 +14,7 @@ import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.IcebergRegistry;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.maintenance.backup.BackupManifest;
@@ -103,7 +104,7 @@ class GarbageCollectionTest extends InProcessCluster {
                             new IcebergRegistry.Inventory(
                                     Map.of("source", files), "", List.of(), Maps.toMap(retiredKeys, _ -> 0L)));
             publication = new IcebergRegistry.Publication(true, inventoryKey, null, 0, null);
-            registry.setEnabled(1, true);
+            registry.setEnabled(1, true, ClusterFormat.createLatest());
             registry.replacePublication(1, registry.readPublications().get(1L), publication);
             expectedKeys.add(inventoryKey);
             expectedKeys.addAll(retiredKeys);
@@ -113,6 +114,25 @@ class GarbageCollectionTest extends InProcessCluster {
         collectUntilOnlyRemain(expectedKeys);
         registry.replacePublication(1, publication, null);
         collectUntilOnlyRemain(Set.of());
+    }
+
+    @Test
+    void verifierReportsADamagedIcebergInventory() {
+        ManifestLog log = openLog(atOwner);
+        String inventoryKey = log.getDataPrefix() + "damaged.inventory";
+        new JsonObjects(store).writeValue(inventoryKey, List.of());
+        IcebergRegistry registry = new IcebergRegistry(log);
+        registry.setEnabled(1, true, ClusterFormat.createLatest());
+        registry.replacePublication(
+                1,
+                registry.readPublications().get(1L),
+                new IcebergRegistry.Publication(true, inventoryKey, null, 0, null));
+        assertThat(new StorageVerifier(store, createTableStorage(store))
+                        .verifyCluster()
+                        .problems())
+                .singleElement()
+                .asString()
+                .contains(inventoryKey);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.server.config.PrivateFiles;
@@ -162,7 +163,7 @@ INSERT INTO typed SELECT n, n %% 100, n * 1000000007::bigint, n / 2.0, n / 4.0, 
     FROM generate_series(%d, %d) n""";
         executeAll("""
 CREATE TABLE typed (id int PRIMARY KEY, a smallint, b bigint, c real, d float8, e numeric(9,2), f numeric(30,5), g numeric(30,0), h boolean, i text, j date,
-    k timestamp, l timestamptz, m varchar(3), n interval, o uuid, p bytea, q jsonb, r int[])""", insert.formatted(2, 130_000), "ALTER TABLE typed ENABLE ICEBERG");
+    k timestamp, l timestamptz, m varchar(3), n interval, o text, p bytea, q jsonb, r int[])""", insert.formatted(2, 130_000), "ALTER TABLE typed ENABLE ICEBERG");
         awaitSameRows("SELECT count(*) FROM typed");
         assertThat(querySpark("SELECT count(*) FROM wharf.public.typed.files WHERE file_path LIKE '%.iceberg.parquet'"))
                 .as("the copies")
@@ -189,6 +190,49 @@ CREATE TABLE typed (id int PRIMARY KEY, a smallint, b bigint, c real, d float8, 
                 .isEqualTo(
                         "0.5|0.25|false|2020-01-02|2020-01-01 00:00:01|2019-12-31 22:00:00|ab|{1, 2, 3000000}|c4ca4238-a0b9-2382-0dcc-509a6f75849b|01FF|{\"k\": 1}|[1, null];"
                                 + "1.0|0.5|true|2020-01-03|2020-01-01 00:00:02|2019-12-31 22:00:00|ab|{1, 2, 3000000}|c81e728d-9d4c-2f63-6f06-7f89cc14862c|01FF|{\"k\": 1}|[2, null]");
+    }
+
+    @Test
+    void filtersOnUuidsMatchWharf() throws Exception {
+        executeAll(
+                "CREATE TABLE tokens AS SELECT n, md5(n::text)::uuid AS id, md5((n % 3)::text)::uuid AS kind, ARRAY[md5(n::text)::uuid] AS ids FROM generate_series(1, 20000) n",
+                "ALTER TABLE tokens ENABLE ICEBERG");
+        for (String condition : List.of(
+                "id = 'c4ca4238-a0b9-2382-0dcc-509a6f75849b'",
+                "id IN ('c81e728d-9d4c-2f63-6f06-7f89cc14862c', '1679091c-5a88-0faf-6fb5-e6087eb1b2dc')",
+                "id < 'f0000000-0000-0000-0000-000000000000'",
+                "kind > '10000000-0000-0000-0000-000000000000'")) {
+            awaitSameRows("SELECT count(*), sum(n) FROM tokens WHERE " + condition);
+        }
+        assertThat(querySpark("SELECT ids[0] FROM tokens WHERE n = 1"))
+                .isEqualTo("c4ca4238-a0b9-2382-0dcc-509a6f75849b");
+    }
+
+    @Test
+    void nameMappingCoversDroppedColumnsOfSharedFiles() throws Exception {
+        executeAll(
+                "CREATE TABLE narrowed AS SELECT n AS narrowed_id, n AS a, ARRAY[interval '1 day'] AS b, (n / 4.0)::numeric AS c FROM generate_series(1, 20000) n",
+                "ALTER TABLE narrowed DROP a, DROP b, DROP c",
+                "ALTER TABLE narrowed ENABLE ICEBERG");
+        awaitSameRows("SELECT count(*), sum(narrowed_id) FROM narrowed");
+        String metadataKey = listKeysWithText("metadata.json", "narrowed_id").getFirst();
+        assertThat(bucket.getObject(metadataKey)
+                        .orElseThrow()
+                        .content()
+                        .toStringUtf8()
+                        .replace("\\", ""))
+                .contains("\"c2\"", "\"c3\"", "\"c4\"", "\"element\"", "\"months\"", "\"excess\"");
+    }
+
+    @Test
+    void replacesADamagedInventory() throws Exception {
+        executeAll("CREATE TABLE damaged AS SELECT 1 AS damaged_id", "ALTER TABLE damaged ENABLE ICEBERG");
+        awaitSameRows("SELECT * FROM damaged");
+        List<String> inventoryKeys = listKeysWithText(".inventory", "damaged_id");
+        assertThat(inventoryKeys).isNotEmpty();
+        inventoryKeys.forEach(key -> bucket.putObject(key, ByteString.copyFromUtf8("{")));
+        executeAll("INSERT INTO damaged VALUES (2)");
+        awaitSameRows("SELECT * FROM damaged ORDER BY 1");
     }
 
     @Test
@@ -323,6 +367,16 @@ CREATE TABLE typed (id int PRIMARY KEY, a smallint, b bigint, c real, d float8, 
         return bucket.listAllObjects("").stream()
                 .map(ObjectStore.ObjectSummary::key)
                 .filter(key -> key.contains("/data/"))
+                .toList();
+    }
+
+    private static List<String> listKeysWithText(String suffix, String text) {
+        return listKeys().stream()
+                .filter(key -> key.endsWith(suffix)
+                        && bucket.getObject(key)
+                                .filter(object ->
+                                        object.content().toStringUtf8().contains(text))
+                                .isPresent())
                 .toList();
     }
 

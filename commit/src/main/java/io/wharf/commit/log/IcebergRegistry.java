@@ -1,13 +1,19 @@
 package io.wharf.commit.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.wharf.catalog.JsonObjects;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +62,36 @@ public final class IcebergRegistry {
         }
     }
 
-    private record Publications(Map<Long, Publication> byTableId) {}
+    /** @param revisionsByTableId how often {@link #setEnabled} has changed each table, which outlasts its publication */
+    private record Publications(
+            Map<Long, Publication> byTableId,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, Long> revisionsByTableId)
+            implements JsonObjects.Versioned {
+        static final Publications EMPTY = new Publications(Map.of(), Map.of());
+
+        Publications {
+            revisionsByTableId = Objects.requireNonNullElse(revisionsByTableId, Map.of());
+        }
+
+        @Override
+        public int getFormatVersion() {
+            return revisionsByTableId.isEmpty()
+                    ? ClusterFormat.INITIAL_VERSION
+                    : FormatFeature.ICEBERG_REVISIONS.getFormatVersion();
+        }
+
+        Publications replacePublication(long tableId, @Nullable Publication replacement) {
+            Map<Long, Publication> publications = new HashMap<>(byTableId);
+            publications.compute(tableId, (_, _) -> replacement);
+            return new Publications(publications, revisionsByTableId);
+        }
+
+        Publications incrementRevision(long tableId) {
+            Map<Long, Long> revisions = new HashMap<>(revisionsByTableId);
+            revisions.merge(tableId, 1L, Long::sum);
+            return new Publications(byTableId, revisions);
+        }
+    }
 
     private final JsonObjects objects;
     private final String key;
@@ -73,30 +108,41 @@ public final class IcebergRegistry {
                 .orElse(Map.of());
     }
 
-    public void setEnabled(long tableId, boolean enabled) {
-        updatePublication(
-                tableId,
-                current -> current == null
-                        ? (enabled ? new Publication(true, null, null, 0, null) : null)
-                        : new Publication(
-                                enabled,
-                                current.inventoryKey,
-                                current.metadataKey,
-                                current.currentMicros,
-                                current.error));
+    /** A refused write may have been applied, so its repetition must not undo a later change. Throws 40003 if {@code format} cannot show one. */
+    public void setEnabled(long tableId, boolean enabled, ClusterFormat format) {
+        boolean countsRevisions = format.allowsFeature(FormatFeature.ICEBERG_REVISIONS);
+        AtomicLong attemptedRevision = new AtomicLong(-1);
+        var _ = objects.updateValue(key, Publications.class, Publications.EMPTY, stored -> {
+            Publication current = stored.byTableId.getOrDefault(tableId, new Publication(false, null, null, 0, null));
+            long revision = stored.revisionsByTableId.getOrDefault(tableId, 0L);
+            long previousRevision = attemptedRevision.getAndSet(revision);
+            // After a change since the last attempt, the table has had the requested setting during this call.
+            if (current.enabled == enabled || (previousRevision >= 0 && revision != previousRevision)) {
+                return stored;
+            }
+            if (previousRevision >= 0 && !countsRevisions) {
+                throw new WharfException(
+                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "the outcome of the change to the table's Iceberg setting is unknown, because another write overlapped it")
+                        .withHint("Repeat the statement.");
+            }
+            Publications updated = stored.replacePublication(
+                    tableId,
+                    new Publication(
+                            enabled, current.inventoryKey, current.metadataKey, current.currentMicros, current.error));
+            return countsRevisions ? updated.incrementRevision(tableId) : updated;
+        });
     }
 
     /** Does nothing unless the table's state is {@code expected}. A null {@code replacement} removes it. */
     public void replacePublication(long tableId, Publication expected, @Nullable Publication replacement) {
-        updatePublication(tableId, current -> expected.equals(current) ? replacement : current);
-    }
-
-    private void updatePublication(long tableId, UnaryOperator<@Nullable Publication> update) {
-        var _ = objects.updateValue(key, Publications.class, new Publications(Map.of()), current -> {
-            Map<Long, Publication> publications = new HashMap<>(current.byTableId());
-            publications.compute(tableId, (_, publication) -> update.apply(publication));
-            return new Publications(publications);
-        });
+        var _ = objects.updateValue(
+                key,
+                Publications.class,
+                Publications.EMPTY,
+                stored -> expected.equals(stored.byTableId.get(tableId))
+                        ? stored.replacePublication(tableId, replacement)
+                        : stored);
     }
 
     /** An inventory is derived data, so a missing one is empty. */

@@ -140,7 +140,9 @@ record LoadWorker(BucketStore store, QueryExecutor executor, TableStorage storag
         @Override
         public void rejectRow(BadRow row) {
             WharfException error = row.error();
-            if (task.bucket().rejectedRowTable().isEmpty() || !isRejectable(error)) {
+            // Only the conversion of a value, such as a numeric NaN, passes 0A000 to this method.
+            boolean isBadValue = isRejectable(error) || error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED;
+            if (task.bucket().rejectedRowTable().isEmpty() || !isBadValue) {
                 throw error.withContext("COPY %s, file %s, line %d%s"
                         .formatted(
                                 task.tableName(),

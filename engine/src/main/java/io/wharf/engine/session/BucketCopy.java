@@ -53,9 +53,10 @@ final class BucketCopy {
         try (RowStream rows = query.get()) {
             Command.CopyTo copy =
                     (Command.CopyTo) run.getStatement().getLastPlan().getCommand();
-            return Results.createEmpty("COPY "
-                    + loader.getStore()
-                            .exportRows(copy, rows, run.getTimeZone(), run.getCancellation(), run::reportProgress));
+            long rowCount = loader.getStore()
+                    .exportRows(copy, rows, run.getTimeZone(), run.getCancellation(), run::reportProgress);
+            session.activeStatement.stopTimeout();
+            return Results.createEmpty("COPY " + rowCount);
         } finally {
             reservation.releaseAll();
         }

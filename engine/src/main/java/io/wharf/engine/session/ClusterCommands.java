@@ -214,7 +214,11 @@ final class ClusterCommands {
                             "Iceberg readers need the data files in a bucket")
                     .withHint("Set storage.s3, or set storage.data_s3 and run wharf cluster move-data.");
         }
-        session.commitToSharedCatalog(() -> new IcebergRegistry(log).setEnabled(table.id(), command.enabled()));
+        session.commitToSharedCatalog(() -> new IcebergRegistry(log)
+                .setEnabled(
+                        table.id(),
+                        command.enabled(),
+                        commitService.getEnvironment().getClusterFormat()));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {

@@ -5,6 +5,7 @@ import io.wharf.common.memory.MemoryAccount;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.engine.transaction.Transaction;
+import io.wharf.sql.command.Command;
 import io.wharf.store.StoreUnavailableException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,11 @@ final class QueryStream implements RowStream {
             RowBatch batch =
                     run.measureWork(() -> Optional.ofNullable(rows.readBatch())).orElse(null);
             if (batch == null) {
-                activeStatement.stopTimeout();
+                // An export to a bucket uploads its files after the last row.
+                if (!(run.getStatement().getLastPlan().getCommand() instanceof Command.CopyTo copy
+                        && copy.bucket() != null)) {
+                    activeStatement.stopTimeout();
+                }
                 close();
             } else {
                 run.addReturnedRows(batch.rowCount());

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Java serialization, extended to every record, list and vector. It is used because a {@link JavaCall} holds closures.
  * Both processes run the same classes, so the encoding has no version.
  */
-final class MessageSerialization {
+public final class MessageSerialization {
     private static final ObjectInputFilter FILTER =
             ObjectInputFilter.Config.createFilter("io.wharf.**;java.base/*;com.google.common.collect.*;!*");
 
@@ -131,13 +131,13 @@ final class MessageSerialization {
 
     private MessageSerialization() {}
 
-    static void writeValue(OutputStream output, Object value) throws IOException {
+    public static void writeValue(OutputStream output, Object value) throws IOException {
         ObjectOutputStream objects = new ReplacingOutput(output);
         objects.writeObject(value);
         objects.flush();
     }
 
-    static <T> T readValue(InputStream input, Class<T> type) throws IOException {
+    public static <T> T readValue(InputStream input, Class<T> type) throws IOException {
         ObjectInputStream objects = new ObjectInputStream(input);
         objects.setObjectInputFilter(FILTER);
         try {

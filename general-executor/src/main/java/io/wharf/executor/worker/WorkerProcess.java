@@ -29,8 +29,6 @@ final class WorkerProcess {
     /** How long after a connection has failed the process may exit and still count as the cause. */
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
-    private static final int OUT_OF_HEAP_STATUS = 3;
-    private static final int SIGNAL_STATUS_BASE = 128;
     private static final int MAX_IDLE_CONNECTION_COUNT =
             2 * Runtime.getRuntime().availableProcessors();
 
@@ -103,7 +101,7 @@ final class WorkerProcess {
         if (process.isAlive()) {
             return createError(SqlState.INTERNAL_ERROR, "could not exchange a message: " + cause, cause);
         }
-        SqlState sqlState = process.exitValue() == OUT_OF_HEAP_STATUS ? SqlState.OUT_OF_MEMORY : SqlState.SYSTEM_ERROR;
+        SqlState sqlState = WorkerCommand.classifyExit(process.exitValue());
         return new WorkerLostException(createError(sqlState, describeExit(), cause));
     }
 
@@ -129,16 +127,7 @@ final class WorkerProcess {
     }
 
     private String describeExit() {
-        int status = process.exitValue();
-        if (killed) {
-            return "was stopped by its node";
-        }
-        if (status == OUT_OF_HEAP_STATUS) {
-            return "ran out of memory in its heap of " + (settings.heapBytes() >> 20) + " MiB";
-        }
-        return status > SIGNAL_STATUS_BASE
-                ? "was terminated by signal " + (status - SIGNAL_STATUS_BASE)
-                : "crashed with exit status " + status;
+        return killed ? "was stopped by its node" : WorkerCommand.describeExit(process.exitValue(), settings);
     }
 
     private void monitorProcess(Runnable restartAction) {

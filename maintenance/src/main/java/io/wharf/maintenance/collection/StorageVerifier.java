@@ -9,6 +9,7 @@ import io.wharf.catalog.Topology;
 import io.wharf.commit.Counters;
 import io.wharf.commit.log.Checkpoints;
 import io.wharf.commit.log.HistoryReader;
+import io.wharf.commit.log.IcebergRegistry;
 import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
@@ -73,6 +74,7 @@ public final class StorageVerifier {
             for (String key : listJsonKeys(log)) {
                 checkReadable(() -> new JsonObjects(store).readValue(key, Object.class), problems);
             }
+            checkReadable(new IcebergRegistry(log)::listProtectedKeys, problems);
             for (long counterId : new Counters(log).listDeletedIds()) {
                 problems.add(prefix
                         + "%s is missing; the next insert that uses the counter restores it from %s, which can be deleted if no table does"
@@ -134,8 +136,7 @@ public final class StorageVerifier {
     }
 
     private List<String> listJsonKeys(ManifestLog log) {
-        List<String> keys =
-                new ArrayList<>(List.of(log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey()));
+        List<String> keys = new ArrayList<>(List.of(log.getTakeoverKey(), log.getLockTableKey()));
         for (String prefix : List.of(log.getCounterPrefix(), log.getCounterBoundPrefix(), log.getOutcomePrefix())) {
             store.listAllObjects(prefix).forEach(object -> keys.add(object.key()));
         }

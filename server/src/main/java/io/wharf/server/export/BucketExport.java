@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,11 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One COPY to a bucket. The session's thread cuts the rows into files, each of which another thread encodes and uploads. It replaces no object. */
 public final class BucketExport {
-    /** It exists under a prefix from before the first file until after the last. */
-    public static final String INCOMPLETE_MARKER = "_INCOMPLETE";
-
-    private static final String SUCCESS_MARKER = "_SUCCESS";
-
     /** The heap size of the rows of one file. */
     private static final long FILE_BYTES = 128 << 20;
 
@@ -53,6 +47,7 @@ public final class BucketExport {
     private final ExternalBucket bucket;
     private final String key;
     private final boolean isPrefix;
+    private final ExportMarkers markers;
     private final FileEncoder encoder;
     private final TransferResources resources;
     private final Cancellation cancellation;
@@ -77,6 +72,7 @@ public final class BucketExport {
         this.resources = resources;
         this.cancellation = cancellation;
         isPrefix = key.isEmpty() || key.endsWith("/");
+        markers = new ExportMarkers(bucket, key);
         encoder = new FileEncoder(
                 copy.query().columns(),
                 copy.options(),
@@ -87,11 +83,14 @@ public final class BucketExport {
 
     /** Returns the row count. After a failure, the files are deleted in the background. */
     public long writeRows(RowStream rows, LongConsumer progress) {
-        claimTarget();
-        long rowCount;
         try {
-            rowCount = queueRows(rows, progress);
+            claimTarget();
+            long rowCount = queueRows(rows, progress);
             files.forEach(file -> Cancellation.awaitCancellably(file.upload()));
+            if (isPrefix) {
+                markers.markSuccess();
+            }
+            return rowCount;
         } catch (RuntimeException | Error failure) {
             aborted = true;
             files.forEach(file -> file.batches().add(Optional.empty()));
@@ -101,27 +100,16 @@ public final class BucketExport {
                     .join();
             throw failure;
         }
-        if (isPrefix) {
-            var _ = bucket.putTextIfAbsent(key + SUCCESS_MARKER, "");
-            bucket.deleteObject(key + INCOMPLETE_MARKER);
-        }
-        return rowCount;
     }
 
     /** The second listing finds the files of an export that has finished since the first. */
     private void claimTarget() {
         boolean isFree = isPrefix
                 ? !hasObjectsBesides(key)
+                        && markers.claimPrefix()
+                        && !hasObjectsBesides(key + ExportMarkers.INCOMPLETE_MARKER)
                 : bucket.listObjects(key, 1).stream()
                         .noneMatch(object -> object.key().equals(key));
-        if (isFree && isPrefix) {
-            isFree = bucket.putTextIfAbsent(
-                    key + INCOMPLETE_MARKER, UUID.randomUUID().toString());
-            if (isFree && hasObjectsBesides(key + INCOMPLETE_MARKER)) {
-                bucket.deleteObject(key + INCOMPLETE_MARKER);
-                isFree = false;
-            }
-        }
         if (!isFree) {
             throw createDuplicateError();
         }
@@ -238,13 +226,16 @@ public final class BucketExport {
     private void deleteFiles() {
         files.forEach(file -> file.upload().handle((_, _) -> true).join());
         resources.getAccount().addBytes(-queuedBytes.getAndSet(0));
+        if (isPrefix && !markers.prepareCleanup()) {
+            return;
+        }
         files.stream()
                 .filter(file -> isPrefix
                         ? !foreignKeys.contains(file.key())
                         : !file.upload().isCompletedExceptionally())
                 .forEach(file -> bucket.deleteObject(file.key()));
         if (isPrefix) {
-            bucket.deleteObject(key + INCOMPLETE_MARKER);
+            markers.releasePrefix();
         }
     }
 }

@@ -14,6 +14,7 @@ import io.wharf.table.DataFile;
 import io.wharf.table.SegmentData;
 import io.wharf.table.cache.ParquetFileCache;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,9 +56,35 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
                 .toList());
     }
 
-    /** Data files have no field ids, so readers find their columns by name. */
-    String formatNameMapping() {
-        return NameMappingParser.toJson(MappingUtil.create(createSchema(listStoredNames())));
+    /** Data files have no field ids, so readers find their columns by name. Some readers also need the dropped columns of {@code sharedFiles}. */
+    String formatNameMapping(List<DataFile> sharedFiles) {
+        List<NestedField> fields =
+                new ArrayList<>(createSchema(listStoredNames()).columns());
+        for (int columnId : droppedColumnIds) {
+            int fieldId = columnId * FIELD_IDS_PER_COLUMN;
+            sharedFiles.stream()
+                    .map(file -> file.findStatistics(columnId))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .ifPresent(statistics -> fields.add(NestedField.optional(
+                            fieldId,
+                            ParquetFileCache.formatColumnName(columnId),
+                            describeLayout(statistics.storedType(), fieldId))));
+        }
+        return NameMappingParser.toJson(MappingUtil.create(new Schema(fields)));
+    }
+
+    /** Returns a type that has the nested names with which a data file stores {@code type}. */
+    private static Type describeLayout(SqlType type, int fieldId) {
+        if (type.elementType() != null) {
+            return Types.ListType.ofOptional(fieldId + 1, describeLayout(getScalarType(type), fieldId + 1));
+        }
+        return type.equals(SqlType.NUMERIC)
+                ? Types.StructType.of(
+                        NestedField.optional(fieldId + 1, "value", Types.BinaryType.get()),
+                        NestedField.optional(fieldId + 2, "excess", Types.StringType.get()),
+                        NestedField.optional(fieldId + 3, "scale", Types.IntegerType.get()))
+                : convertType(type, fieldId);
     }
 
     List<String> listStoredNames() {
@@ -133,7 +160,11 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
     }
 
     private static Type convertType(SqlType type, int fieldId) {
-        return switch (getCopyType(type).kind()) {
+        return convertCopyType(getCopyType(type), fieldId);
+    }
+
+    private static Type convertCopyType(SqlType type, int fieldId) {
+        return switch (type.kind()) {
             case BOOLEAN -> Types.BooleanType.get();
             case SMALLINT, INTEGER -> Types.IntegerType.get();
             case BIGINT, OID -> Types.LongType.get();
@@ -150,7 +181,7 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
                         NestedField.optional(fieldId + 1, "months", Types.IntegerType.get()),
                         NestedField.optional(fieldId + 2, "days", Types.IntegerType.get()),
                         NestedField.optional(fieldId + 3, "microseconds", Types.LongType.get()));
-            case ARRAY -> Types.ListType.ofOptional(fieldId + 1, convertType(getScalarType(type), fieldId + 1));
+            case ARRAY -> Types.ListType.ofOptional(fieldId + 1, convertCopyType(getScalarType(type), fieldId + 1));
             default -> Types.StringType.get();
         };
     }
@@ -159,10 +190,14 @@ record IcebergColumns(List<ColumnDefinition> columns, Set<Integer> droppedColumn
         return Objects.requireNonNullElse(type.elementType(), type);
     }
 
-    /** No decimal holds all values of an unconstrained numeric, Spark cannot open a file that has a time column, and only Wharf can decode addresses and ranges, so these become text. */
+    /**
+     * No decimal holds all values of an unconstrained numeric, Spark cannot open a file that has a time column, and only Wharf can decode addresses and ranges, so these become text.
+     * So does a scalar uuid: Iceberg's filters compare its halves as signed numbers, and skip row groups that have matching rows.
+     */
     private static SqlType getCopyType(SqlType type) {
         SqlType scalarType = getScalarType(type);
         if (!scalarType.equals(SqlType.NUMERIC)
+                && type.kind() != TypeKind.UUID
                 && scalarType.kind() != TypeKind.TIME
                 && !scalarType.kind().isEncoded()) {
             return type;

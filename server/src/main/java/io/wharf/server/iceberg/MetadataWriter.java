@@ -32,9 +32,8 @@ final class MetadataWriter implements TableOperations {
     private final RowDelta changes;
     private TableMetadata metadata;
 
-    MetadataWriter(UUID tableUuid, String location, IcebergColumns columns, SnapshotObjects objects) {
+    MetadataWriter(UUID tableUuid, String location, Schema schema, String nameMapping, SnapshotObjects objects) {
         this.objects = objects;
-        Schema schema = columns.createSchema();
         metadata = TableMetadata.buildFromEmpty(FORMAT_VERSION)
                 .assignUUID(tableUuid.toString())
                 .setLocation(location)
@@ -44,7 +43,7 @@ final class MetadataWriter implements TableOperations {
                 // Spark's vectorized reader lacks the delta encodings in many releases of Iceberg.
                 .setProperties(Map.of(
                         TableProperties.DEFAULT_NAME_MAPPING,
-                        columns.formatNameMapping(),
+                        nameMapping,
                         TableProperties.PARQUET_VECTORIZATION_ENABLED,
                         "false",
                         TableProperties.GC_ENABLED,

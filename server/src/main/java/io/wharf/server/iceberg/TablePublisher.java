@@ -33,9 +33,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One attempt to publish the newest committed state of a table. Of concurrent attempts one takes effect, and the objects of the others are garbage. */
 final class TablePublisher {
+    private static final Logger LOG = LoggerFactory.getLogger(TablePublisher.class);
+
     /** Each snapshot lists all files again. */
     private static final int MAX_SEGMENT_COUNT = 50_000;
 
@@ -63,7 +67,7 @@ final class TablePublisher {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             TableState table = previous.enabled() ? pin.getState().findTableState(tableId) : null;
             SnapshotObjects objects = new SnapshotObjects(log, pin.getState().getUploadScope());
-            Inventory oldInventory = registry.readInventory(previous);
+            Inventory oldInventory = readInventory(previous);
             Inventory inventory = retireObjects(
                     table == null
                             ? Inventory.EMPTY
@@ -96,6 +100,19 @@ final class TablePublisher {
         }
     }
 
+    /** An inventory is derived data, so this attempt replaces a damaged one. Until then, the collector deletes nothing. */
+    private Inventory readInventory(Publication publication) {
+        try {
+            return registry.readInventory(publication);
+        } catch (WharfException error) {
+            if (error.getSqlState() != SqlState.DATA_CORRUPTED) {
+                throw error;
+            }
+            LOG.warn("replacing a damaged Iceberg inventory: {}", error.getMessage());
+            return Inventory.EMPTY;
+        }
+    }
+
     private boolean hasExpired(PinnedSnapshot pin) {
         try (PinnedSnapshot head = database.acquireSnapshot(0, true)) {
             return UploadLeases.isRevoked(
@@ -117,7 +134,13 @@ final class TablePublisher {
                 UUID.nameUUIDFromBytes(
                         (database.getId() + "/" + table.getDefinition().id()).getBytes(StandardCharsets.UTF_8)),
                 objects.getUrl(log.getDataPrefix() + "iceberg"),
-                columns,
+                columns.createSchema(),
+                columns.formatNameMapping(table.getSegments().stream()
+                        .map(Segment::data)
+                        .filter(DataFile.class::isInstance)
+                        .map(DataFile.class::cast)
+                        .filter(columns::canShareFile)
+                        .toList()),
                 objects);
         Set<String> unmovedKeys = listUnmovedKeys();
         Map<String, List<FileEntry>> filesBySourceId = new HashMap<>();

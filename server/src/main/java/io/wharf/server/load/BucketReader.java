@@ -12,6 +12,7 @@ import io.wharf.executor.bucket.BucketStore.LoadTask;
 import io.wharf.executor.bucket.BucketStore.RowConsumer;
 import io.wharf.server.TransferResources;
 import io.wharf.server.UsageException;
+import io.wharf.server.node.Directories;
 import io.wharf.sql.command.BucketOptions;
 import io.wharf.store.s3.ExternalBucket;
 import java.io.BufferedInputStream;
@@ -19,39 +20,40 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files of one task of a COPY from a bucket. One thread uses it. */
 public final class BucketReader implements Closeable {
     private static final Pattern COMMAND_OPTION = Pattern.compile(
-            "(?<=^| )--(skip-column|date-order|decimal-mark|round-nanoseconds|time-zone|encoding( [\\w-]+(?<=\\d))?)");
+            "(?<=^| )--(skip-column|date-order|decimal-mark|round-nanoseconds|time-zone|encoding( [\\w-]+(?<=\\d|16[lb]e))?)");
 
     private final LoadTask task;
     private final ZoneId timeZone;
     private final TargetTable table;
     private final CsvDialect dialect;
     private final MemoryAccount account;
-    private final ParquetWorkspace workspace;
+    private final ParquetWorkerPool workerPool;
+    private final Path directory;
+    private @Nullable ParquetWorkerProcess worker;
 
-    public BucketReader(LoadTask task, ZoneId timeZone, TransferResources resources) throws IOException {
+    public BucketReader(LoadTask task, ZoneId timeZone, TransferResources resources, ParquetWorkerPool workerPool)
+            throws IOException {
         this.task = task;
         this.timeZone = timeZone;
+        this.workerPool = workerPool;
         BucketOptions options = task.bucket();
         table = new TargetTable(
-                task.tableName(), task.columns(), task.requiredColumnNames(), options.skippedColumnNames());
-        dialect = new CsvDialect(
-                Charset.forName(options.encoding()),
-                options.dateOrder() == null ? null : CsvDialect.DateOrder.valueOf(options.dateOrder()),
-                options.decimalMark() == null ? null : CsvDialect.DecimalMark.valueOf(options.decimalMark()));
+                task.tableName(), task.columns(), Set.copyOf(task.requiredColumnNames()), options.skippedColumnNames());
+        dialect = CsvDialect.createDialect(options);
         account = resources.getAccount();
-        workspace = new ParquetWorkspace(List.of(), resources.createDirectory(), 1, resources.getDuckDbMemoryBytes());
+        directory = resources.createDirectory();
     }
 
     /** Replaces the options of {@code wharf load} in {@code message} with those of COPY. */
@@ -72,35 +74,31 @@ public final class BucketReader implements Closeable {
                 new ExternalBucket.Entry(key, range.file().etag(), range.file().sizeBytes());
         RowConverter converter = new RowConverter(task, timeZone);
         try (InputStream rawInput = bucket.openRange(object, 0, object.sizeBytes());
-                BufferedInputStream content = FileFormat.openContent(rawInput);
-                MeteredInput input = new MeteredInput(content, account)) {
+                BufferedInputStream content = FileFormat.openContent(rawInput)) {
             FileFormat format = selectFormat(content);
-            Path localFile = workspace.getTemporaryFile().resolveSibling("download.parquet");
-            OptionalLong precedingRowCount =
-                    range.startOffset() == 0 && !isEmpty(content) ? OptionalLong.of(0) : OptionalLong.empty();
-            if (format == FileFormat.PARQUET && range.endOffset() - range.startOffset() == object.sizeBytes()) {
-                ParquetDownload.copyBytes(content, localFile, 0, object.sizeBytes());
-            } else if (format == FileFormat.PARQUET) {
-                precedingRowCount = ParquetDownload.copyRowGroups(
-                        bucket, object, range.startOffset(), range.endOffset(), localFile);
-            }
+            OptionalLong precedingRowCount = format == FileFormat.PARQUET
+                    ? downloadParquet(bucket, object, range, content)
+                    : range.startOffset() == 0 && !FileFormat.isEmpty(content)
+                            ? OptionalLong.of(0)
+                            : OptionalLong.empty();
             if (precedingRowCount.isEmpty()) {
                 return;
             }
-            try (InputFile file = switch (format) {
-                case null -> new DelimitedFile(input, subject, task.columns(), task.options(), timeZone, converter);
-                case PARQUET ->
-                    new ParquetFile(
-                            localFile,
-                            table,
-                            dialect,
-                            new TimeOptions(timeZone, task.bucket().roundsNanoseconds()),
-                            workspace,
-                            true,
-                            converter);
-                case JSON_LINES -> new JsonLinesFile(input, table, dialect, timeZone, converter);
-                case CSV -> new CsvFile(input, table, dialect, timeZone, converter);
-            }) {
+            try (MeteredInput input = new MeteredInput(
+                            switch (format) {
+                                case null -> content;
+                                case PARQUET -> getOrStartWorker().getResponses();
+                                case JSON_LINES -> FileFormat.convertToUtf8(content, dialect.encoding());
+                                case CSV -> content;
+                            },
+                            account);
+                    InputFile file = switch (format) {
+                        case null ->
+                            new DelimitedFile(input, subject, task.columns(), task.options(), timeZone, converter);
+                        case PARQUET -> new RemoteParquetFile(getOrStartWorker(), input, table, converter);
+                        case JSON_LINES -> new JsonLinesFile(input, table, dialect, timeZone, converter);
+                        case CSV -> new CsvFile(input, table, dialect, timeZone, converter);
+                    }) {
                 InputFile source = format == null
                         ? file
                         : addPartitions(file, key, range.file().url(), converter);
@@ -121,26 +119,55 @@ public final class BucketReader implements Closeable {
         }
     }
 
+    /** Returns the number of rows before those of {@code range}, or empty if it has none. The first range of a compressed file has all rows. */
+    private OptionalLong downloadParquet(
+            ExternalBucket bucket, ExternalBucket.Entry object, FileRange range, BufferedInputStream content)
+            throws IOException {
+        Path localFile = directory.resolve(ParquetDownload.FILE_NAME);
+        if (range.endOffset() - range.startOffset() < object.sizeBytes() && !FileFormat.isDecompressed(content)) {
+            return ParquetDownload.copyRowGroups(
+                    bucket, object, range.startOffset(), range.endOffset(), localFile, getOrStartWorker());
+        }
+        if (range.startOffset() > 0) {
+            return OptionalLong.empty();
+        }
+        ParquetDownload.replaceFile(content, localFile);
+        return OptionalLong.of(0);
+    }
+
+    private ParquetWorkerProcess getOrStartWorker() {
+        if (worker == null) {
+            try {
+                worker = workerPool.acquireWorker();
+            } catch (IOException exception) {
+                throw new WharfException(
+                        SqlState.SYSTEM_ERROR,
+                        "cannot start a Parquet worker process: " + exception.getMessage(),
+                        exception);
+            }
+            var _ = worker.sendRequest(
+                    new ParquetMessage.StartTask(directory.toString(), table, task.bucket(), timeZone.getId()),
+                    ParquetMessage.Done.class);
+        }
+        return worker;
+    }
+
     /** Returns null for PostgreSQL's formats. */
     private @Nullable FileFormat selectFormat(BufferedInputStream content) throws IOException {
         BucketOptions.Format stated = task.bucket().format();
         if (stated == BucketOptions.Format.DELIMITED) {
+            if (FileFormat.isParquet(content)) {
+                throw new UsageException("the file has the format parquet");
+            }
             return null;
         }
-        FileFormat detected = FileFormat.detectFormat(content);
+        FileFormat detected = FileFormat.detectFormat(content, dialect.encoding());
         if (stated != BucketOptions.Format.AUTO
                 && (stated == BucketOptions.Format.PARQUET) != (detected == FileFormat.PARQUET)) {
             throw new UsageException(
                     "the file does not have the format " + stated.name().toLowerCase(Locale.ROOT));
         }
         return stated == BucketOptions.Format.JSON ? FileFormat.JSON_LINES : detected;
-    }
-
-    private static boolean isEmpty(BufferedInputStream content) throws IOException {
-        content.mark(1);
-        boolean isEmpty = content.read() < 0;
-        content.reset();
-        return isEmpty;
     }
 
     private InputFile addPartitions(InputFile file, String key, String url, RowErrors errors) {
@@ -153,6 +180,26 @@ public final class BucketReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-        workspace.close();
+        if (worker != null) {
+            if (endTask(worker)) {
+                workerPool.releaseWorker(worker);
+            } else {
+                worker.killAndAwaitExit();
+            }
+        }
+        Directories.deleteDirectory(directory);
+    }
+
+    /** Returns whether {@code worker} can start another task. */
+    private static boolean endTask(ParquetWorkerProcess worker) {
+        if (!worker.isUsable()) {
+            return false;
+        }
+        try {
+            var _ = worker.sendRequest(new ParquetMessage.EndTask(), ParquetMessage.Done.class);
+            return true;
+        } catch (WharfException _) {
+            return false;
+        }
     }
 }

@@ -1,16 +1,22 @@
 package io.wharf.server.load;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.DateTimeInput;
 import io.wharf.data.format.TextFormat;
 import io.wharf.server.UsageException;
+import io.wharf.sql.command.BucketOptions;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +74,16 @@ public record CsvDialect(
     private static final Pattern COMMA_NUMBER =
             Pattern.compile("[+-]?([1-9]\\d{0,2}([.\\h'’]\\d{3})++|\\d*)(,\\d*)?([eE][+-]?\\d+)?");
 
+    private static final Pattern RANGE =
+            Pattern.compile("([\\[(])#,#([\\])])".replace("#", "((?:\"[^\"]*+\"|[^\",\\])])*+)"));
+
+    static CsvDialect createDialect(BucketOptions options) {
+        return new CsvDialect(
+                Charset.forName(options.encoding()),
+                options.dateOrder() == null ? null : DateOrder.valueOf(options.dateOrder()),
+                options.decimalMark() == null ? null : DecimalMark.valueOf(options.decimalMark()));
+    }
+
     /** Returns {@code field} in PostgreSQL's spelling, or throws if its meaning depends on an option that is missing. */
     @Nullable
     String convertField(String field, SqlType type, ZoneId timeZone) {
@@ -87,6 +103,10 @@ public record CsvDialect(
         }
         if (family == TypeFamily.DATE_TIME) {
             return convertDate(value, type.kind(), timeZone);
+        }
+        TypeKind boundKind = type.kind().findBoundKind();
+        if (boundKind != null && TypeFamily.classifyKind(boundKind) == TypeFamily.DATE_TIME) {
+            return convertRange(value, SqlType.of(boundKind), timeZone);
         }
         if (!family.isNumber()) {
             if (type.kind() == TypeKind.TIME
@@ -114,6 +134,28 @@ public record CsvDialect(
     static UsageException createDecimalMarkError(String value) {
         return new UsageException(
                 "the decimal mark of \"" + value + "\" is unknown; add --decimal-mark point or --decimal-mark comma");
+    }
+
+    UsageException createEncodingError(CharacterCodingException cause) {
+        return new UsageException(
+                "the file is not valid " + encoding
+                        + "; add --encoding, such as --encoding windows-1252 or --encoding utf-16",
+                cause);
+    }
+
+    private String convertRange(String value, SqlType boundType, ZoneId timeZone) {
+        if (value.equalsIgnoreCase("empty")) {
+            return value;
+        }
+        Matcher range = RANGE.matcher(value);
+        if (!range.matches()) {
+            throw new WharfException(
+                    SqlState.INVALID_TEXT_REPRESENTATION, "malformed range literal: \"" + value + "\"");
+        }
+        UnaryOperator<String> convertBound =
+                text -> text.isEmpty() ? text : '"' + convertText(text.replace("\"", ""), boundType, timeZone) + '"';
+        return range.group(1) + convertBound.apply(range.group(2)) + "," + convertBound.apply(range.group(3))
+                + range.group(4);
     }
 
     private String convertArray(String value, SqlType elementType, ZoneId timeZone) {

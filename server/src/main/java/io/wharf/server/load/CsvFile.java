@@ -60,7 +60,7 @@ final class CsvFile implements InputFile {
         try {
             header = CsvHeader.readHeader(reader, table);
         } catch (CharacterCodingException exception) {
-            throw createEncodingError(exception);
+            throw dialect.createEncodingError(exception);
         }
         repeatedHeaderCheck = new RepeatedHeaderCheck(header, table);
         fields = table.matchColumns(header.names()).entrySet().stream()
@@ -178,7 +178,7 @@ final class CsvFile implements InputFile {
             return records.hasNext();
         } catch (UncheckedIOException exception) {
             throw switch (exception.getCause()) {
-                case CharacterCodingException cause -> createEncodingError(cause);
+                case CharacterCodingException cause -> dialect.createEncodingError(cause);
                 case CSVException _ ->
                     new UsageException("line " + lineNumber + ": a quoted field is malformed or never ends", exception);
                 case null, default ->
@@ -225,12 +225,5 @@ final class CsvFile implements InputFile {
 
     private static boolean isBlank(@Nullable String field) {
         return field == null || field.isBlank();
-    }
-
-    private UsageException createEncodingError(CharacterCodingException cause) {
-        return new UsageException(
-                "the file is not valid " + dialect.encoding()
-                        + "; add --encoding, such as --encoding windows-1252 or --encoding utf-16",
-                cause);
     }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class DecimalPointCheck {
     private static final Pattern POSSIBLE_THOUSANDS = Pattern.compile("\\s*[+−-]?[1-9]\\d{0,2}(\\.\\d{3})++\\s*");
 
+    private static final Pattern POINT_NUMBER = Pattern.compile("\\s*[+−-]?\\d*+\\.\\d++([eE][+-]?\\d++)?\\s*");
+
     private static final Splitter ELEMENT_SPLITTER = Splitter.on(CharMatcher.anyOf("{},\""));
 
     private final ResultColumn column;
@@ -44,8 +46,10 @@ final class DecimalPointCheck {
         if (isResolved || field.indexOf('.') < 0) {
             return;
         }
-        isResolved = !isAmbiguousNumber(field);
-        if (!isResolved && firstError == null) {
+        if (!isAmbiguousNumber(field)) {
+            // Any other text may become a rejected row, and proves nothing.
+            isResolved = POINT_NUMBER.matcher(field).matches();
+        } else if (firstError == null) {
             firstError = InputFile.createValueError(
                     positionUnit + " " + position, column, CsvDialect.createDecimalMarkError(field));
         }

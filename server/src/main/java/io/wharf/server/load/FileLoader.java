@@ -13,6 +13,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
@@ -72,27 +73,31 @@ public final class FileLoader {
     private long loadFile(SourceFile source, ParquetWorkspace workspace, DoubleConsumer progressListener) {
         Path path = source.path();
         try (CountingInputStream rawInput = new CountingInputStream(new FileInputStream(path.toFile()));
-                BufferedInputStream input = FileFormat.openContent(rawInput);
-                InputFile file = openFile(path, input, workspace)) {
-            double sizeBytes = (double) Math.max(1, Files.size(path));
-            long rowCount = copyRows(
-                    new PartitionedFile(
-                            file,
-                            source.getDirectoryNames(),
-                            source.directoryDepth(),
-                            table,
-                            dialect,
-                            timeOptions.timeZone(),
-                            RowErrors.THROW),
-                    () -> progressListener.accept(
-                            file instanceof ParquetFile parquetFile
-                                    ? parquetFile.getProgress()
-                                    : (double) rawInput.getCount() / sizeBytes));
-            if (file instanceof CsvFile csvFile) {
-                skippedRowCount += csvFile.getSkippedRowCount();
-                csvFile.describeTitleLines().forEach(line -> skippedTitles.add(path + ", " + line));
+                BufferedInputStream input = FileFormat.openContent(rawInput)) {
+            if (source.isListed() && FileFormat.isDecompressed(input) && FileFormat.isEmpty(input)) {
+                return 0;
             }
-            return rowCount;
+            double sizeBytes = (double) Math.max(1, Files.size(path));
+            try (InputFile file = openFile(path, input, workspace)) {
+                long rowCount = copyRows(
+                        new PartitionedFile(
+                                file,
+                                source.getDirectoryNames(),
+                                source.directoryDepth(),
+                                table,
+                                dialect,
+                                timeOptions.timeZone(),
+                                RowErrors.THROW),
+                        () -> progressListener.accept(
+                                file instanceof ParquetFile parquetFile
+                                        ? parquetFile.getProgress()
+                                        : (double) rawInput.getCount() / sizeBytes));
+                if (file instanceof CsvFile csvFile) {
+                    skippedRowCount += csvFile.getSkippedRowCount();
+                    csvFile.describeTitleLines().forEach(line -> skippedTitles.add(path + ", " + line));
+                }
+                return rowCount;
+            }
         } catch (UsageException | WharfException | IOException exception) {
             throw new UsageException(
                     path + ": " + InputFile.describeError(exception) + "\nNothing was loaded.", exception);
@@ -100,11 +105,33 @@ public final class FileLoader {
     }
 
     private InputFile openFile(Path path, BufferedInputStream input, ParquetWorkspace workspace) throws IOException {
-        return switch (FileFormat.detectFormat(input)) {
-            case PARQUET -> new ParquetFile(path, table, dialect, timeOptions, workspace, false, RowErrors.THROW);
-            case JSON_LINES -> new JsonLinesFile(input, table, dialect, timeOptions.timeZone(), RowErrors.THROW);
+        return switch (FileFormat.detectFormat(input, dialect.encoding())) {
+            case PARQUET -> openParquetFile(path, input, workspace);
+            case JSON_LINES ->
+                new JsonLinesFile(
+                        FileFormat.convertToUtf8(input, dialect.encoding()),
+                        table,
+                        dialect,
+                        timeOptions.timeZone(),
+                        RowErrors.THROW);
             case CSV -> new CsvFile(input, table, dialect, timeOptions.timeZone(), RowErrors.THROW);
         };
+    }
+
+    private ParquetFile openParquetFile(Path path, BufferedInputStream input, ParquetWorkspace workspace)
+            throws IOException {
+        Path plainFile = path;
+        if (FileFormat.isDecompressed(input)) {
+            plainFile = workspace.getTemporaryFile().resolveSibling("decompressed.parquet");
+            Files.copy(input, plainFile, StandardCopyOption.REPLACE_EXISTING);
+        }
+        try {
+            return new ParquetFile(plainFile, table, dialect, timeOptions, workspace, false, RowErrors.THROW);
+        } catch (UsageException | WharfException exception) {
+            throw exception;
+        } catch (RuntimeException | StackOverflowError failure) {
+            throw ParquetFile.createDamageError(failure);
+        }
     }
 
     private long copyRows(InputFile file, Runnable progressListener) {

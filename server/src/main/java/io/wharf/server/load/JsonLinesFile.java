@@ -18,6 +18,7 @@ import io.wharf.server.UsageException;
 import io.wharf.sql.command.ResultColumn;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -119,6 +120,8 @@ final class JsonLinesFile implements InputFile {
                     break;
                 }
             }
+        } catch (CharacterCodingException exception) {
+            throw dialect.createEncodingError(exception);
         } catch (IOException exception) {
             throw new UsageException(
                     "the file cannot be read after line " + lineNumber + ": " + InputFile.describeError(exception),
@@ -154,7 +157,8 @@ final class JsonLinesFile implements InputFile {
         ResultColumn column = null;
         try {
             if (!Utf8.isValidText(buffer, position, lineEnd - position)) {
-                throw new UsageException("the line is not valid UTF-8");
+                throw new UsageException(
+                        "the line is not valid UTF-8; add --encoding, such as --encoding windows-1252");
             }
             try (JsonParser parser = JSON_FACTORY.createParser(buffer, position, lineEnd - position)) {
                 if (parser.nextToken() == null) {

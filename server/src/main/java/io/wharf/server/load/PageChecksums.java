@@ -3,6 +3,7 @@ package io.wharf.server.load;
 import com.google.common.hash.Hashing;
 import com.google.common.io.CountingInputStream;
 import io.wharf.server.UsageException;
+import io.wharf.table.parquet.ThriftStructs;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -11,10 +12,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 
 /** Verifies the optional CRC-32 of each page of a Parquet file, which DuckDB ignores. */
 final class PageChecksums {
+    private static final int MAX_HEADER_BYTES = 100 << 20;
+
     private PageChecksums() {}
 
     static void verifyChunks(Path path, List<ColumnMetaData> chunks) throws IOException {
@@ -27,10 +29,10 @@ final class PageChecksums {
 
     /** A writer stores checksums for all pages or none, so this stops at the first page without one. */
     private static void verifyChunk(FileChannel channel, ColumnMetaData chunk) throws IOException {
-        channel.position(ParquetDownload.getStartOffset(chunk));
+        channel.position(RowGroupSelector.getStartOffset(chunk));
         CountingInputStream input = new CountingInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
         while (chunk.getNum_values() > 0 && input.getCount() < chunk.getTotal_compressed_size()) {
-            PageHeader header = Util.readPageHeader(input);
+            PageHeader header = ThriftStructs.readStruct(new PageHeader(), input, MAX_HEADER_BYTES);
             if (!header.isSetCrc()) {
                 return;
             }

@@ -19,6 +19,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,14 @@ final class ParquetFile implements InputFile {
         return error;
     }
 
+    /** The libraries that parse a file's metadata report damage with exceptions of any class. */
+    static UsageException createDamageError(Throwable cause) {
+        return new UsageException(
+                "the Parquet file is corrupt or unsupported: "
+                        + Objects.requireNonNullElse(InputFile.describeError(cause), "its metadata is invalid"),
+                cause);
+    }
+
     private static UsageException createColumnError(ResultColumn column, RuntimeException cause) {
         return new UsageException("column " + column.name() + ": " + cause.getMessage(), cause);
     }
@@ -137,9 +146,19 @@ final class ParquetFile implements InputFile {
 
     @Override
     public String formatRow(int rowIndex) {
+        List<ColumnVector> values = lastBatch.gather(new int[] {rowIndex}, 1).columns().stream()
+                .map(ParquetFile::replaceNulCharacters)
+                .toList();
         OutputBuffer json = new OutputBuffer(0);
-        new JsonRowEncoder(columns, ZoneOffset.UTC).writeObject(lastBatch, rowIndex, json);
+        new JsonRowEncoder(columns, ZoneOffset.UTC).writeObject(new RowBatch(values, 1), 0, json);
         return json.toString();
+    }
+
+    /** JSON text cannot hold U+0000. */
+    private static ColumnVector replaceNulCharacters(ColumnVector value) {
+        return value.getValue(0) instanceof String text
+                ? ColumnVector.of(value.getType(), List.of(text.replace('\0', '\uFFFD')))
+                : value;
     }
 
     @Override

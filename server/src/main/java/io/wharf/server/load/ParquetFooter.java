@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The Parquet and Arrow types in a file's footer, which say more than the types that DuckDB reports. */
 final class ParquetFooter {
     private static final int MAX_DUCKDB_PRECISION = 38;
+    private static final int MAX_NESTING_DEPTH = 200;
 
     /** The Arrow extension types whose values can be derived from the stored ones alone. */
     private static final Set<String> SUPPORTED_EXTENSIONS =
@@ -83,7 +84,7 @@ final class ParquetFooter {
             while (elements.hasNext()) {
                 SchemaElement column = elements.next();
                 columnNames.add(column.getName());
-                columns.add(readNode(column, elements));
+                columns.add(readNode(column, elements, 0));
             }
             arrowSchema = findMetadataValue("ARROW:schema")
                     .map(ParquetFooter::decodeArrowSchema)
@@ -99,6 +100,8 @@ final class ParquetFooter {
                 columnNames.add(rangeIndex.name());
                 columns.add(new SchemaNode(new SchemaElement(rangeIndex.name()).setType(Type.INT64), List.of()));
             }
+        } catch (UsageException exception) {
+            throw exception;
         } catch (IOException | RuntimeException exception) {
             throw new UsageException(
                     "the Parquet footer is missing or invalid; the file is truncated or corrupt", exception);
@@ -125,6 +128,17 @@ final class ParquetFooter {
                 .filter(ColumnChunk::isSetMeta_data)
                 .map(ColumnChunk::getMeta_data)
                 .toList();
+    }
+
+    FileMetaData getMetadata() {
+        return metadata;
+    }
+
+    boolean hasStrings(int columnIndex) {
+        return columns.get(columnIndex)
+                .streamLeaves()
+                .anyMatch(element -> element.getPrecision() == 0
+                        && (element.getType() == Type.BYTE_ARRAY || element.getType() == Type.FIXED_LEN_BYTE_ARRAY));
     }
 
     List<String> getColumnNames() {
@@ -229,10 +243,14 @@ final class ParquetFooter {
         return "";
     }
 
-    private static SchemaNode readNode(SchemaElement element, Iterator<SchemaElement> followingElements) {
+    private static SchemaNode readNode(SchemaElement element, Iterator<SchemaElement> followingElements, int depth) {
+        if (depth > MAX_NESTING_DEPTH) {
+            throw new UsageException(
+                    "the Parquet footer has a column with over " + MAX_NESTING_DEPTH + " levels of nesting");
+        }
         List<SchemaNode> children = new ArrayList<>();
         for (int index = 0; index < element.getNum_children(); index++) {
-            children.add(readNode(followingElements.next(), followingElements));
+            children.add(readNode(followingElements.next(), followingElements, depth + 1));
         }
         return new SchemaNode(element, children);
     }

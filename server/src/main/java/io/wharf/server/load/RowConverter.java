@@ -38,14 +38,17 @@ final class RowConverter implements RowErrors {
 
     @Override
     public void addError(int rowIndex, String position, RowError error) {
-        errors.putIfAbsent(
-                rowIndex,
-                error.error().getCause() instanceof UsageException cause
-                        ? new RowError(
-                                error.columnName(),
-                                new WharfException(
-                                        error.error().getSqlState(), BucketReader.translateOptions(cause.getMessage())))
-                        : error);
+        errors.putIfAbsent(rowIndex, translateError(error));
+    }
+
+    /** Returns {@code error} with the options of COPY in place of those of {@code wharf load}. */
+    static RowError translateError(RowError error) {
+        return error.error().getCause() instanceof UsageException cause
+                ? new RowError(
+                        error.columnName(),
+                        new WharfException(
+                                error.error().getSqlState(), BucketReader.translateOptions(cause.getMessage())))
+                : error;
     }
 
     /** {@code batch} is the last one of {@code file}, before whose first line there are {@code precedingLineCount} others. */

@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * A file to load.
  *
  * @param directoryDepth the number of directories between the command's argument and the file
+ * @param isListed whether the argument is a directory, whose empty files are skipped
  */
-public record SourceFile(Path path, int directoryDepth) {
+public record SourceFile(Path path, int directoryDepth, boolean isListed) {
     /** Hidden files, and markers and staging directories such as {@code _SUCCESS} and {@code _temporary}. */
     private static final Pattern IGNORED_NAME = Pattern.compile("\\..*|_[^=]*|.*_\\$folder\\$");
 
@@ -27,7 +28,7 @@ public record SourceFile(Path path, int directoryDepth) {
             throw new UsageException(argument + ": no such file or directory");
         }
         if (!Files.isDirectory(argument)) {
-            return List.of(new SourceFile(argument, 0));
+            return List.of(new SourceFile(argument, 0, false));
         }
         rejectEnclosingTable(argument);
         List<SourceFile> files = listFiles(argument, 0);
@@ -94,9 +95,9 @@ public record SourceFile(Path path, int directoryDepth) {
             }
             if (Files.isDirectory(entry)) {
                 files.addAll(listFiles(entry, depth + 1));
-            } else if (Files.size(entry) > 0 || !name.endsWith(".csv")) {
-                // Spark writes an empty CSV file for a task without rows.
-                files.add(new SourceFile(entry, depth));
+            } else if (Files.size(entry) > 0 || name.endsWith(".parquet") || !Files.isRegularFile(entry)) {
+                // Spark writes an empty file for a task without rows, but an empty Parquet file is truncated.
+                files.add(new SourceFile(entry, depth, true));
             }
         }
         return files;

@@ -51,12 +51,14 @@ record TargetTable(
         }
     }
 
-    /** Returns the columns that may have a default: their own, that of an identity, or that of a domain. */
+    /** Returns the columns that may have a default: their own, that of an identity, that of a domain, or that of a partition's table. */
     Set<String> readDefaultColumnNames(Connection connection) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(
-                "SELECT attname FROM pg_attribute WHERE attrelid = ?::text::regclass AND (atthasdef OR attidentity <> ''"
+                "SELECT attname FROM pg_attribute WHERE (attrelid = ?::text::regclass OR attrelid IN"
+                        + " (SELECT inhparent FROM pg_inherits WHERE inhrelid = ?::text::regclass)) AND (atthasdef OR attidentity <> ''"
                         + " OR atttypid IN (SELECT oid FROM pg_type WHERE typtype = 'd'))")) {
             statement.setString(1, name);
+            statement.setString(2, name);
             ResultSet rows = statement.executeQuery();
             Set<String> names = new HashSet<>();
             while (rows.next()) {

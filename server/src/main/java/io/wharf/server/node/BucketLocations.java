@@ -11,7 +11,9 @@ import io.wharf.server.UsageException;
 import io.wharf.server.config.BucketUrl;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.export.BucketExport;
+import io.wharf.server.export.ExportMarkers;
 import io.wharf.server.load.BucketReader;
+import io.wharf.server.load.ParquetWorkerPool;
 import io.wharf.server.load.SourceFile;
 import io.wharf.sql.command.Command;
 import io.wharf.store.s3.ExternalBucket;
@@ -34,9 +36,11 @@ final class BucketLocations implements BucketStore, AutoCloseable {
 
     private final List<Location> locations = new ArrayList<>();
     private final TransferResources resources;
+    private final ParquetWorkerPool parquetWorkers;
 
     BucketLocations(Collection<Configuration.Location> configured, Path temporaryDirectory) throws IOException {
         resources = new TransferResources(temporaryDirectory);
+        parquetWorkers = new ParquetWorkerPool(resources);
         for (Configuration.Location settings : configured) {
             locations.add(new Location(
                     BucketUrl.parseUrl(settings.url()), settings, new ExternalBucket(settings.readClientConfig())));
@@ -109,7 +113,7 @@ final class BucketLocations implements BucketStore, AutoCloseable {
         List<String> names = Splitter.on('/').splitToList(relativeKey);
         for (int index = 0; index < names.size(); index++) {
             SourceFile.rejectTableLog(names.get(index), url);
-            if (names.get(index).equals(BucketExport.INCOMPLETE_MARKER)) {
+            if (names.get(index).equals(ExportMarkers.INCOMPLETE_MARKER)) {
                 throw new UsageException(url + " marks an export that is running or has failed");
             }
             if (SourceFile.isIgnoredName(names.get(index), index < names.size() - 1)) {
@@ -127,7 +131,7 @@ final class BucketLocations implements BucketStore, AutoCloseable {
     @Override
     public void readRanges(LoadTask task, ZoneId timeZone, Function<BucketFile, RowConsumer> consumers) {
         Cancellation.acquireCancellably(resources.getReaderPermits(), 1);
-        try (BucketReader reader = new BucketReader(task, timeZone, resources)) {
+        try (BucketReader reader = new BucketReader(task, timeZone, resources, parquetWorkers)) {
             for (FileRange range : task.ranges()) {
                 BucketUrl url = parseUrl(range.file().url());
                 reader.readRange(getLocation(url).bucket(), url.key(), range, consumers.apply(range.file()));
@@ -177,6 +181,7 @@ final class BucketLocations implements BucketStore, AutoCloseable {
 
     @Override
     public void close() {
+        parquetWorkers.close();
         locations.forEach(location -> location.bucket().close());
     }
 }

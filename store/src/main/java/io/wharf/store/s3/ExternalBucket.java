@@ -24,6 +24,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -88,9 +89,20 @@ public final class ExternalBucket implements AutoCloseable {
                     throw error;
                 }
                 // The SDK repeats a request whose response was lost.
+                return hasText(key, text);
+            }
+        });
+    }
+
+    /** Returns whether {@code key} exists with the content {@code text}. */
+    public boolean hasText(String key, String text) {
+        return sendRequest(key, () -> {
+            try {
                 return client.getObjectAsBytes(request -> request.bucket(bucket).key(key))
                         .asString(StandardCharsets.ISO_8859_1)
                         .equals(text);
+            } catch (NoSuchKeyException _) {
+                return false;
             }
         });
     }

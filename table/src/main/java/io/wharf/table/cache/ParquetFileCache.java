@@ -41,7 +41,11 @@ public final class ParquetFileCache implements DataFileCache {
     }
 
     static String getColumnName(ColumnDefinition column) {
-        return "c" + column.id();
+        return formatColumnName(column.id());
+    }
+
+    public static String formatColumnName(int columnId) {
+        return "c" + columnId;
     }
 
     @Override

@@ -145,8 +145,11 @@ public final class PageIndex {
             throw new IOException(
                     "the footer length %d does not fit a file of %d bytes".formatted(length, fileSizeBytes));
         }
-        return Util.readFileMetaData(openStream(file.readRanges(List.of(new ByteRange(suffixOffset - length, length)))
-                .getFirst()));
+        return ThriftStructs.readStruct(
+                new FileMetaData(),
+                openStream(file.readRanges(List.of(new ByteRange(suffixOffset - length, length)))
+                        .getFirst()),
+                length);
     }
 
     /** Returns the dictionary and data pages of the columns {@code names}, of {@code types}, at the ascending {@code positions}. */

@@ -1,0 +1,82 @@
+package io.wharf.commit.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.store.InMemoryObjectStore;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** S3 refuses the repetition of a conditional write whose response was lost. */
+class IcebergRegistryTest {
+    private final RefusingStore store = new RefusingStore();
+    private final ManifestLog log = new ManifestLog(store, "freight");
+    private final IcebergRegistry registry = new IcebergRegistry(log);
+
+    private static final class RefusingStore extends InMemoryObjectStore {
+        private boolean appliesRefusedWrite;
+        private @Nullable Runnable concurrentChange;
+
+        @Override
+        public synchronized Optional<String> putObjectIfMatch(String key, String expectedEtag, ByteString content) {
+            Runnable change = concurrentChange;
+            concurrentChange = null;
+            if (change != null) {
+                if (appliesRefusedWrite) {
+                    var _ = super.putObjectIfMatch(key, expectedEtag, content);
+                }
+                change.run();
+            }
+            return super.putObjectIfMatch(key, expectedEtag, content);
+        }
+    }
+
+    @Test
+    void repeatedWriteDoesNotUndoALaterChange() {
+        ClusterFormat format = ClusterFormat.createLatest();
+        disableAfterNextWrite(format);
+        registry.setEnabled(1, true, format);
+        assertThat(registry.readPublications()).doesNotContainKey(1L);
+    }
+
+    @Test
+    void earlierFormatReportsAnUnknownOutcome() {
+        ClusterFormat format = new ClusterFormat(4);
+        disableAfterNextWrite(format);
+        assertThatThrownBy(() -> registry.setEnabled(1, true, format))
+                .isInstanceOfSatisfying(
+                        WharfException.class,
+                        error -> assertThat(error.getSqlState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN));
+        assertThat(registry.readPublications()).doesNotContainKey(1L);
+        assertThat(store.getObject(log.getIcebergRegistryKey())
+                        .orElseThrow()
+                        .content()
+                        .toStringUtf8())
+                .contains("\"formatVersion\":1,")
+                .doesNotContain("revisions");
+    }
+
+    @Test
+    void changeOfAnotherTableCausesARetry() {
+        ClusterFormat format = ClusterFormat.createLatest();
+        registry.setEnabled(2, true, format);
+        store.concurrentChange = () -> registry.setEnabled(2, false, format);
+        registry.setEnabled(1, true, format);
+        assertThat(registry.readPublications().get(1L).enabled()).isTrue();
+    }
+
+    /** The publisher removes a disabled publication, so table 1 returns to its first state. */
+    private void disableAfterNextWrite(ClusterFormat format) {
+        registry.setEnabled(2, true, format);
+        store.appliesRefusedWrite = true;
+        store.concurrentChange = () -> {
+            registry.setEnabled(1, false, format);
+            registry.replacePublication(1, registry.readPublications().get(1L), null);
+        };
+    }
+}
