@@ -11,6 +11,12 @@
 A first version did so for every subquery in `FROM`. Inside a scalar subquery, PostgreSQL itself prunes the reference and runs the call once, so that is unchanged. PostgreSQL also reuses the sort of
 `LATERAL (SELECT o.id, ... ORDER BY random() LIMIT 1)` if `o.id` is not read; Wharf sorts for each row.
 
+A model-run tester of the fixes showed that `LATERAL (SELECT nextval('s'), (SELECT ... WHERE id = o.id))` still ran once if its second column was unread. Outer columns that a filter reads
+got no guard, but that filter is pruned with its subquery. Now only filters in the inputs of the projection count.
+
+**Still open.** A volatile argument of an aggregate, a window function or a set-returning function in the select list runs once, if only unread columns refer to the outer row. It is computed
+in a node that is not correlated itself. No fix was tried. `QueryKnownIssuesTest.evaluatesVolatileArgumentOfLateralItemForEachRow` is expected to fail.
+
 **Cost.** Such items run for each outer row, on the general executor.
 
 **Test.** The last section of `volatile_order.sql` in `DifferentialTest`.

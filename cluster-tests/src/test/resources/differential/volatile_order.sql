@@ -23,3 +23,7 @@ SELECT count(*), count(DISTINCT t.u) FROM outer_rows o LEFT JOIN LATERAL (SELECT
 SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, outer_rows p, LATERAL (SELECT o.kind, p.kind, gen_random_uuid() AS u) t;
 CREATE TABLE issued (id int, number bigint PRIMARY KEY);
 INSERT INTO issued SELECT o.id, t.number FROM outer_rows o, issue_ticket(o.id) t;
+-- The filter of an unread subquery does not keep the item correlated.
+SELECT count(*), count(DISTINCT t.number) FROM outer_rows o, LATERAL (SELECT nextval('tickets') AS number, (SELECT p.kind FROM outer_rows p WHERE p.id = o.id)) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o LEFT JOIN LATERAL (SELECT o.id, gen_random_uuid() AS u, EXISTS (SELECT FROM outer_rows p WHERE p.kind = o.id)) t ON true;
+SELECT count(*), count(DISTINCT t.u), sum(t.total) FROM outer_rows o, LATERAL (SELECT gen_random_uuid() AS u, (SELECT sum(p.id) FROM outer_rows p WHERE p.kind = o.kind) AS total) t;

@@ -45,6 +45,15 @@ class QueryKnownIssuesTest {
                 .isEqualTo("aa");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"unnest(ARRAY[random()])", "max(random())", "first_value(random()) OVER ()"})
+    @KnownIssue(failurePattern = "evaluated once")
+    void evaluatesVolatileArgumentOfLateralItemForEachRow(String call) throws SQLException {
+        assertThat(queryValue("""
+                SELECT CASE count(DISTINCT r) WHEN 1 THEN 'evaluated once' WHEN 20 THEN 'evaluated for each row' END
+                FROM generate_series(1, 20) n, LATERAL (SELECT n, %s AS r FROM generate_series(1, 1)) item""".formatted(call))).isEqualTo("evaluated for each row");
+    }
+
     @Test
     void changesSettingAfterSort() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");

@@ -37,17 +37,20 @@ final class VolatileCorrelation {
 
     private static Plan correlateProjection(Plan projection) {
         Set<Symbol> outerSymbols = new HashSet<>(Plans.getFreeSymbols(projection));
-        // A filter is never pruned.
-        Plans.forEachNode(projection, node -> {
-            if (node instanceof Plan.Filter) {
-                outerSymbols.removeAll(Plans.getReferencedSymbols(node));
-            }
-        });
+        removeFilteredSymbols(projection, outerSymbols);
         return Plans.mapExpressions(
                 projection,
                 value -> Expressions.getVolatility(value) == Volatility.VOLATILE
                         ? addReferences(value, outerSymbols)
                         : value);
+    }
+
+    /** A filter below {@code plan} is never pruned, unlike one in a subquery of an unread column. */
+    private static void removeFilteredSymbols(Plan plan, Set<Symbol> symbols) {
+        if (plan instanceof Plan.Filter) {
+            symbols.removeAll(Plans.getReferencedSymbols(plan));
+        }
+        Plans.getInputs(plan).forEach(input -> removeFilteredSymbols(input, symbols));
     }
 
     private static Expression addReferences(Expression value, Set<Symbol> symbols) {
