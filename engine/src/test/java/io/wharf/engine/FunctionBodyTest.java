@@ -136,6 +136,65 @@ class FunctionBodyTest extends AccessTestBase {
         assertThat(local.query("SELECT polname FROM pg_policy")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE billing.bills",
+                "ALTER TABLE billing.bills DROP id, DROP number",
+                "DROP SCHEMA billing"
+            })
+    void cascadeReachesAFunctionThroughAnOwnedSequence(String dropSql) {
+        local.execute("""
+                CREATE SCHEMA billing; CREATE TABLE billing.bills (id serial, number int, note text, total int);
+                CREATE SEQUENCE billing.numbers OWNED BY billing.bills.number;
+                CREATE FUNCTION take_id() RETURNS bigint RETURN nextval('billing.bills_id_seq');
+                CREATE FUNCTION take_number() RETURNS bigint RETURN nextval('billing.numbers');
+                CREATE FUNCTION take_both() RETURNS bigint RETURN nextval('billing.numbers') + nextval('billing.bills_id_seq');
+                ALTER TABLE billing.bills DROP note CASCADE""");
+        local.expectError(dropSql, "2BP01");
+        assertThat(local.queryValue("SELECT take_id() + take_number()")).isEqualTo("2");
+
+        local.execute(dropSql.replace(",", " CASCADE,") + " CASCADE");
+        assertThat(local.query("SELECT proname FROM pg_proc WHERE proname LIKE 'take%'"))
+                .isEmpty();
+    }
+
+    @Test
+    void dropOwnedReachesAFunctionThroughAnOwnedSequence() {
+        local.execute("GRANT CREATE ON SCHEMA public TO PUBLIC");
+        first.execute("CREATE TABLE bills (id serial)");
+        local.execute("CREATE FUNCTION take_id() RETURNS bigint RETURN nextval('bills_id_seq')");
+        local.execute("CREATE FUNCTION take_next() RETURNS bigint RETURN take_id() + 1");
+        first.expectError("DROP OWNED BY CURRENT_USER", "2BP01");
+
+        first.execute("DROP OWNED BY CURRENT_USER CASCADE");
+        local.expectError("SELECT take_id()", "42883");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(SELECT count(id) FROM early.bills)", "nextval('early.bills_id_seq')", "early.get_one()"})
+    void bodyNeedsUsageOnTheSchemasThatItNames(String bodySql) {
+        local.execute("""
+                GRANT CREATE ON SCHEMA public TO PUBLIC; CREATE TABLE early.bills (id serial);
+                CREATE FUNCTION early.get_one() RETURNS bigint RETURN 1""");
+        String createSql = "CREATE FUNCTION read_bills() RETURNS bigint RETURN " + bodySql;
+        first.expectError(createSql, "42501");
+
+        local.execute("GRANT USAGE ON SCHEMA early TO PUBLIC");
+        first.execute(createSql);
+    }
+
+    @Test
+    void textInAnUnrelatedFunctionAllowsRenamingALabel() {
+        local.execute("""
+                CREATE TYPE plan AS ENUM ('basic'); CREATE FUNCTION copy_plan(p plan) RETURNS plan RETURN p;
+                CREATE FUNCTION get_level() RETURNS text RETURN 'basic'""");
+        local.execute("ALTER TYPE plan RENAME VALUE 'basic' TO 'free'");
+
+        assertThat(remote.queryValue("SELECT early.get_level(), early.copy_plan('free')"))
+                .isEqualTo("basic|free");
+    }
+
     @Test
     void secondOfACreationAndTheDropOfItsColumnFails() {
         local.execute("BEGIN; ALTER TABLE members DROP note");
@@ -148,6 +207,8 @@ class FunctionBodyTest extends AccessTestBase {
     @ValueSource(
             strings = {
                 "CREATE FUNCTION get_plan() RETURNS plan RETURN 'basic'::plan",
+                "CREATE FUNCTION has_plan() RETURNS bool RETURN copy_plan('basic') IS NULL",
+                "CREATE VIEW plans AS SELECT copy_plan(NULL) AS p; CREATE FUNCTION count_plans() RETURNS bigint RETURN (SELECT count(*) FROM plans WHERE p = 'basic')",
                 "CREATE FUNCTION rank_plan(p plan) RETURNS bool RETURN p > 'plus'; CREATE VIEW ranks AS SELECT rank_plan('basic')",
                 "CREATE POLICY planned ON accounts USING ('basic'::plan IS NOT NULL)"
             })

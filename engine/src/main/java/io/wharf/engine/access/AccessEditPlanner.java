@@ -5,6 +5,8 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
+import io.wharf.data.FunctionDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowPolicy;
@@ -274,10 +276,16 @@ final class AccessEditPlanner {
         List<String> schemaNames = listOwnedSchemas(roleIds);
         Set<Long> relationIds = new HashSet<>();
         listOwnedRelations(roleIds).forEach(relation -> relationIds.add(relation.id()));
+        RelationIndex relations = RelationIndex.of(catalog);
         for (boolean extended = edit.cascade(); extended; ) {
             extended = relationIds.addAll(catalog.getRelations().stream()
                     .filter(relation -> schemaNames.contains(relation.schemaName())
-                            || relationIds.stream().anyMatch(relation::readsRelation))
+                            || relationIds.stream()
+                                    .anyMatch(
+                                            id -> relation.readsRelation(id) || relations.usesSequenceOf(relation, id))
+                            || (relation instanceof FunctionDefinition
+                                    && ObjectReferences.listIds(relation).stream()
+                                            .anyMatch(relationIds::contains)))
                     .map(RelationDefinition::id)
                     .toList());
         }

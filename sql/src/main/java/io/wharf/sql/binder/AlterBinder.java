@@ -300,8 +300,15 @@ final class AlterBinder {
             }
             dropColumn(table, builder, new SchemaSyntax.DropColumn(generated.name(), false, true));
         }
-        List<RelationDefinition> views =
-                listViewsUsingColumn(table, builder.getColumn(name).id());
+        int columnId = builder.getColumn(name).id();
+        List<RelationDefinition> views = new ArrayList<>(listViewsUsingColumn(table, columnId));
+        SequenceDefinition.OwningColumn column = new SequenceDefinition.OwningColumn(table.id(), columnId);
+        RelationIndex relations = RelationIndex.of(catalog);
+        catalog.getRelations().stream()
+                .filter(relation -> relations
+                        .streamUsedSequences(relation)
+                        .anyMatch(sequence -> column.equals(sequence.owningColumn())))
+                .forEach(views::add);
         changes.addAll(DropBinder.dropDependents(
                 context,
                 "column " + name + " of " + DropBinder.describeRelation(table),

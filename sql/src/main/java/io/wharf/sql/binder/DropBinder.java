@@ -18,6 +18,7 @@ import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.SchemaSyntax.ObjectKind;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -71,10 +72,12 @@ final class DropBinder {
     static List<RelationDefinition> addDependentViews(SchemaCatalog catalog, List<? extends RelationDefinition> roots) {
         List<RelationDefinition> closure =
                 new ArrayList<>(roots.stream().distinct().toList());
+        RelationIndex relations = RelationIndex.of(catalog);
         for (int index = 0; index < closure.size(); index++) {
             RelationDefinition source = closure.get(index);
             catalog.getRelations().stream()
-                    .filter(relation -> dependsOn(relation, source) && !closure.contains(relation))
+                    .filter(relation -> (dependsOn(relation, source) || relations.usesSequenceOf(relation, source.id()))
+                            && !closure.contains(relation))
                     .sorted(Comparator.comparing(RelationDefinition::name))
                     .toList()
                     .forEach(closure::add);

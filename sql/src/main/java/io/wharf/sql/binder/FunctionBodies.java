@@ -16,6 +16,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SequenceReferences;
+import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +57,16 @@ public final class FunctionBodies {
                 .or(() -> tryResolve(function, Resolution.Kind.AT_CREATION, environment))
                 .map(function::withResolution)
                 .orElse(function);
+    }
+
+    /** Makes the statement need USAGE on the schemas of what the new {@code function} names, since it restricts the DDL of their owners. */
+    void recordSchemaUsage(FunctionDefinition function) {
+        Stream.<RelationDefinition>concat(
+                        function.findFixedNames().stream()
+                                .flatMap(resolution -> resolution.listIds().stream())
+                                .flatMap(id -> catalog.findRelation(id).stream()),
+                        RelationIndex.of(catalog).streamUsedSequences(function))
+                .forEach(context.getRelations()::recordSchemaUsage);
     }
 
     private static Optional<Resolution> tryResolve(
@@ -241,6 +252,10 @@ public final class FunctionBodies {
                         .anyMatch(relation -> relation instanceof FunctionDefinition function
                                 ? ((lacksResolution(function)
                                                         || function.findFixedNames()
+                                                                .filter(resolution -> functionIds.contains(
+                                                                                function.id())
+                                                                        || resolution.listIds().stream()
+                                                                                .anyMatch(functionIds::contains))
                                                                 .isPresent())
                                                 && hasLabel.test(function.bodySql()))
                                         || function.parameters().stream()

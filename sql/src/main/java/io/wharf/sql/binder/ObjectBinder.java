@@ -378,7 +378,9 @@ final class ObjectBinder {
                 null);
         String zonedSql = validateBody(function);
         if (create.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY)) {
-            function = new FunctionBodies(context).resolveNewBody(function.withBodySql(zonedSql));
+            FunctionBodies bodies = new FunctionBodies(context);
+            function = bodies.resolveNewBody(function.withBodySql(zonedSql));
+            bodies.recordSchemaUsage(function);
         } else if (create.searchPath() != null) {
             function = function.withResolution(FunctionDefinition.Resolution.AT_CALL);
         }

@@ -163,6 +163,11 @@ final class RelationResolver {
         }
     }
 
+    /** Records that the statement needs USAGE on the schema of {@code relation}. */
+    void recordSchemaUsage(RelationDefinition relation) {
+        literalSchemaNames.add(relation.schemaName());
+    }
+
     Set<String> getLiteralSchemaNames() {
         return Set.copyOf(literalSchemaNames);
     }

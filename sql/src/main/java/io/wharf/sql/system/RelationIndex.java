@@ -7,11 +7,13 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.Identity;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.sql.parser.SequenceReferences;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -79,6 +81,19 @@ public final class RelationIndex {
 
     public Optional<SequenceDefinition> findSequence(long id) {
         return Optional.ofNullable(sequencesById.get(id));
+    }
+
+    /** Returns the sequences that {@code relation} depends on, if it is a function. */
+    public Stream<SequenceDefinition> streamUsedSequences(RelationDefinition relation) {
+        return relation instanceof FunctionDefinition function
+                ? SequenceReferences.listIds(function).stream().flatMap(id -> findSequence(id).stream())
+                : Stream.empty();
+    }
+
+    /** Returns whether {@code relation} is a function that depends on the sequence {@code sourceId}, or on one that the table {@code sourceId} owns. */
+    public boolean usesSequenceOf(RelationDefinition relation, long sourceId) {
+        return streamUsedSequences(relation)
+                .anyMatch(sequence -> sequence.id() == sourceId || sequence.isOwnedByTable(sourceId));
     }
 
     public SequenceDefinition getSequence(TableDefinition table, Identity identity) {
