@@ -3,7 +3,14 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.index.UniqueSearch;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +59,32 @@ class UniqueIndexTest extends StoredIndexTestBase {
         assertThat(local.expectError(createInsert(0, ownRowCount, "same"), "23505")
                         .getDetail())
                 .isEqualTo("Key (email)=(same) already exists.");
+    }
+
+    @Test
+    void searchOfUnflushedRowsObeysCancellation() {
+        local.execute("INSERT INTO users VALUES (1, 'first'), (2, 'second')");
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            DatabaseState state = pin.getState();
+            TableState table = state.getTableState(state.getCatalog()
+                    .findRelation("public", "users")
+                    .orElseThrow()
+                    .id());
+            UniqueSearch search = UniqueSearch.createForTable(
+                    state.getStorage(),
+                    table,
+                    table.getIndexes().listUniqueIndexes().getFirst());
+            TableSegment segment = search.segments().getFirst();
+            assertThat(search.findViolation(segment, 0)).isEmpty();
+
+            Cancellation cancellation = new Cancellation();
+            cancellation.cancel(new WharfException(SqlState.QUERY_CANCELED, "cancelled"));
+            TestSession.expectError(
+                    () -> {
+                        var _ = cancellation.runWithCancellableWaits(() -> search.findViolation(segment, 0));
+                    },
+                    "57014");
+        }
     }
 
     @Test

@@ -3,7 +3,9 @@ package io.wharf.pgwire;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.StatementResult;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -25,11 +27,14 @@ final class PortalBatch {
     /** {@code responseIndex} is the number of deferred responses that precede the portal's result. */
     private record Entry(Portal portal, SqlSession.Execution execution, int responseIndex) {}
 
+    /** {@code undo} reverts the effect of the response's message, if an earlier portal fails. */
+    private record Response(Runnable write, Runnable undo) {}
+
     private final SqlSession session;
     private final MessageWriter writer;
     private final MemoryAccount account;
     private List<Entry> entries = new ArrayList<>();
-    private List<Runnable> responses = new ArrayList<>();
+    private List<Response> responses = new ArrayList<>();
     private long messageBytes;
     private long reservedBytes;
 
@@ -87,10 +92,15 @@ final class PortalBatch {
 
     /** Runs {@code response}, which writes messages, after the results of the deferred portals. */
     void writeResponse(Runnable response) {
+        writeResponse(response, () -> {});
+    }
+
+    /** The same, but runs {@code undo} instead if an error discards the response. */
+    void writeResponse(Runnable response, Runnable undo) {
         if (entries.isEmpty()) {
             response.run();
         } else {
-            responses.add(response);
+            responses.add(new Response(response, undo));
         }
     }
 
@@ -100,18 +110,21 @@ final class PortalBatch {
         if (entries.isEmpty()) {
             return;
         }
+        Deque<Response> pendingResponses = new ArrayDeque<>(responses);
+        responses = new ArrayList<>();
         try {
-            executeEntries(endsImplicitTransaction);
+            executeEntries(pendingResponses, endsImplicitTransaction);
         } finally {
+            pendingResponses.forEach(response -> response.undo.run());
             releaseHeap();
         }
     }
 
-    private void executeEntries(boolean endsImplicitTransaction) {
+    /** Removes each response that it writes from {@code pendingResponses}. */
+    private void executeEntries(Deque<Response> pendingResponses, boolean endsImplicitTransaction) {
         List<Entry> batch = entries;
-        List<Runnable> batchResponses = responses;
+        int responseCount = pendingResponses.size();
         entries = new ArrayList<>();
-        responses = new ArrayList<>();
         long startNanos = System.nanoTime();
         List<StatementResult> results = batch.size() == 1
                 ? List.of()
@@ -128,9 +141,10 @@ final class PortalBatch {
                 entry.portal.writeResult(results.get(index), session.getTimeZone(), writer);
                 StatementMetrics.recordStatement(sharedNanos);
             }
-            batchResponses
-                    .subList(entry.responseIndex, isLast ? batchResponses.size() : batch.get(index + 1).responseIndex)
-                    .forEach(Runnable::run);
+            int endIndex = isLast ? responseCount : batch.get(index + 1).responseIndex;
+            for (int responseIndex = entry.responseIndex; responseIndex < endIndex; responseIndex++) {
+                pendingResponses.removeFirst().write.run();
+            }
         }
     }
 }

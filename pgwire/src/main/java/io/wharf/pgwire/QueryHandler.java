@@ -164,7 +164,7 @@ final class QueryHandler implements AutoCloseable {
                         || statement.estimatePlanBytes() > MAX_UNACCOUNTED_PLAN_BYTES)) {
             retainText(new StatementText(sql, statement.getParameterTypes(), statement.getResultColumns()));
         }
-        batch.writeResponse(() -> writer.writeMessage('1'));
+        batch.writeResponse(() -> writer.writeMessage('1'), () -> removeStatement(name));
     }
 
     private SqlSession.Retention retainNamedStatement(String name, String sql, @Nullable PreparedStatement statement) {

@@ -94,6 +94,32 @@ class ProtocolServerTest {
     }
 
     @Test
+    void errorOfDeferredExecuteDiscardsOnlyLaterParse() throws IOException {
+        service.defersExecutions = true;
+        RawClient client = openSession();
+        assertThat(client.addPortal("", "count 1")
+                        .addMessage('E', "", 0)
+                        .addMessage('P', "earlier", "count 2", (short) 0)
+                        .addPortal("", "fail")
+                        .addMessage('E', "", 0)
+                        .addMessage('P', "later", "count 3", (short) 0)
+                        .addMessage('P', "", "count 4", (short) 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("1", "2", "D 1", "C DONE 1", "1", "1", "2", "E 22012", "Z I");
+        assertThat(client.addMessage('B', "", "", (short) 0, (short) 0, (short) 0)
+                        .addMessage('E', "", 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .doesNotContain("C DONE 4");
+        assertThat(client.addMessage('P', "later", "count 3", (short) 0)
+                        .addMessage('P', "earlier", "count 2", (short) 0)
+                        .addMessage('S')
+                        .exchangeMessages())
+                .containsExactly("1", "E 42P05", "Z I");
+    }
+
+    @Test
     void errorOfCommitReplacesUnsentResult() throws IOException {
         assertThat(openSession()
                         .addPortal("", "conflict")

@@ -39,6 +39,9 @@ final class ScriptedService implements SqlService {
     /** What the sessions were asked to do, in order. */
     final List<String> events = Collections.synchronizedList(new ArrayList<>());
 
+    /** Whether an Execute waits for the end of its batch. */
+    volatile boolean defersExecutions;
+
     final AtomicInteger openStreamCount = new AtomicInteger();
     final AtomicInteger retainedCount = new AtomicInteger();
     private final AtomicInteger lastProcessId = new AtomicInteger();
@@ -211,7 +214,7 @@ final class ScriptedService implements SqlService {
 
         @Override
         public boolean canBatch(PreparedStatement previous, PreparedStatement next) {
-            return false;
+            return defersExecutions;
         }
 
         @Override

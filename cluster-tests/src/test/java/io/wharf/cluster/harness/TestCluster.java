@@ -267,6 +267,11 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Sends SIGTERM, and does not wait for the exit. */
+    public void startDraining(String nodeId) throws IOException {
+        sendSignal("TERM", nodeId);
+    }
+
     public void pauseNode(String nodeId) throws IOException {
         sendSignal("STOP", nodeId);
     }

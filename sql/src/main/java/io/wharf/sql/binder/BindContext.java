@@ -79,6 +79,7 @@ final class BindContext {
     private final List<FunctionDefinition> expandedFunctions = new ArrayList<>(0);
     private @Nullable List<String> bodySearchPath;
     private final List<Long> volatileReadTableIds = new ArrayList<>(0);
+    private final List<Long> writtenTableIds = new ArrayList<>(0);
     private boolean mayLackRows;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
@@ -440,9 +441,14 @@ final class BindContext {
         return !expandedFunctions.isEmpty();
     }
 
-    /** In PostgreSQL, such a function sees the earlier rows of the calling statement. */
-    void rejectVolatileReads(TableDefinition target) {
-        if (volatileReadTableIds.contains(target.id())) {
+    void recordWrittenTable(TableDefinition target) {
+        writtenTableIds.add(target.id());
+        rejectVolatileReads();
+    }
+
+    /** In PostgreSQL, such a function sees the earlier rows of the calling statement. Either it or the write may be bound first. */
+    void rejectVolatileReads() {
+        if (!Collections.disjoint(volatileReadTableIds, writtenTableIds)) {
             throw WharfException.createUnsupported("a VOLATILE function that reads the table that its caller writes")
                     .withHint("Declare it STABLE.");
         }
@@ -459,15 +465,20 @@ final class BindContext {
         return isInFunction() && !isInStoredText() ? expandedFunctions.getLast().findFixedNames() : Optional.empty();
     }
 
-    /** Returns whether the current text is a body whose names should have been resolved when the owner of {@code callee} stored it. */
-    boolean isInUnresolvedBodyOfOwner(FunctionDefinition callee) {
+    /** Returns whether the current text is a body whose names should have been resolved when it was stored. */
+    boolean isInUnresolvedBody() {
         return isInFunction()
                 && !isInStoredText()
                 && FunctionBodies.lacksResolution(expandedFunctions.getLast())
                 && environment
                         .catalog()
                         .findRelation(expandedFunctions.getLast().id())
-                        .equals(Optional.of(expandedFunctions.getLast()))
+                        .equals(Optional.of(expandedFunctions.getLast()));
+    }
+
+    /** As {@link #isInUnresolvedBody}, for a body of the owner of {@code callee}. */
+    boolean isInUnresolvedBodyOfOwner(FunctionDefinition callee) {
+        return isInUnresolvedBody()
                 && PastReferences.findOwner(environment.catalog(), callee)
                         .equals(PastReferences.findOwner(environment.catalog(), expandedFunctions.getLast()));
     }

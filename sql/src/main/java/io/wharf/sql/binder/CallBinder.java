@@ -308,6 +308,16 @@ final class CallBinder {
                             arguments.stream().map(enums::convertToRank).toList(),
                             SortExpression.mapAll(orderBy, enums::convertToRank)),
                     valueType);
+        } else if (valueType.getEnumId() != 0
+                && valueType.elementType() == null
+                && modifiers.distinct()
+                && (name.equals("json_agg") || name.equals("jsonb_agg"))) {
+            // The text of a jsonb array of strings equals that of json_agg.
+            Expression labels =
+                    createFunctionCall("to_jsonb", List.of(bindAggregateCall("array_agg", call, modifiers)));
+            return name.equals("jsonb_agg")
+                    ? labels
+                    : context.getCoercions().coerce(labels, SqlType.JSON, CastContext.EXPLICIT);
         } else if (modifiers.distinct() && orderBy.stream().anyMatch(key -> Enums.isEnum(key.expression()))) {
             throw WharfException.createUnsupported(name + " with DISTINCT and ORDER BY an enum");
         }

@@ -241,6 +241,10 @@ final class ExpressionBinder {
         if (cast.type().findScalarName() != null && cast.type().getEnumId() == 0) {
             UserTypes types = new UserTypes(context);
             ColumnDefinition target = types.defineValue("", cast.type());
+            if (isDomainParameter(cast.operand(), target)) {
+                return types.checkDomain(
+                        coercions.coerce(bind(cast.operand()), target.type(), CastContext.ASSIGNMENT), target);
+            }
             return types.checkDomain(
                     bindCast(new ExpressionSyntax.TypeCast(cast.operand(), target.type(), cast.offset())), target);
         }
@@ -271,6 +275,22 @@ final class ExpressionBinder {
                         : operand,
                 CatalogVectors.keepLowerBound(operand.type(), cast.type()),
                 CastContext.EXPLICIT);
+    }
+
+    /**
+     * Returns whether {@code operand} is a parameter that takes the domain of {@code target} as its type, so that a value
+     * that is too long is an error. When its statement is bound again, it has the base type.
+     */
+    private boolean isDomainParameter(ExpressionSyntax operand, ColumnDefinition target) {
+        if (!(operand instanceof ExpressionSyntax.ParameterReference)
+                || target.domainId() == 0
+                || context.isInStoredText()
+                || context.isInFunction()
+                || (target.type().kind() != TypeKind.VARCHAR && target.type().kind() != TypeKind.CHAR)) {
+            return false;
+        }
+        TypeKind kind = bind(operand).type().kind();
+        return kind == TypeKind.UNKNOWN || kind == target.type().kind();
     }
 
     private boolean mayHaveInferredModifiers(Expression value) {

@@ -100,8 +100,13 @@ final class FunctionCalls {
         return matches.getFirst();
     }
 
-    private static boolean prefersBuiltIn(Match match, List<SqlType> types) {
+    private boolean prefersBuiltIn(Match match, List<SqlType> types) {
         try {
+            // In a body of an earlier release, such a call meant the built-in function.
+            if (!context.isInUnresolvedBody()
+                    && FunctionCatalog.isVariadicOverAnyType(match.function().functionName(), types)) {
+                return match.countArguments(SqlType::isSameType) < types.size();
+            }
             return Streams.zip(
                                     FunctionCatalog.resolveScalar(
                                             match.function().functionName(), types)
@@ -239,7 +244,9 @@ final class FunctionCalls {
     /** A dump may create a view or domain before the objects that its functions name. The stored text needs only the result types of a call. */
     private BoundQuery bindCalledBody(FunctionDefinition function, List<Expression> arguments) {
         try {
-            return bindBody(context, function, arguments);
+            BoundQuery body = bindBody(context, function, arguments);
+            context.rejectVolatileReads();
+            return body;
         } catch (WharfException error) {
             if (!context.isDefinitionOnly() || !ObjectBinder.DEFERRED_BODY_ERRORS.contains(error.getSqlState())) {
                 throw error;

@@ -33,7 +33,7 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
         context.getZonedLiterals().startRecording();
         Expression value = bindExpression(column, clause.expression(), Field.referenceSymbols(symbols));
         Checks.rejectSubqueries(value, "column generation expression");
-        if (!IndexBinder.isImmutable(value)) {
+        if (!IndexBinder.isImmutable(value) || context.getZonedLiterals().hasZoneDependentCast()) {
             throw new WharfException(SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
         }
         for (Symbol symbol : Expressions.getReferencedSymbols(value)) {

@@ -116,6 +116,10 @@ record PartitionBinder(BindContext context) {
             throw WharfException.createUnsupported("attaching a table with partitioning, an identity or a foreign key");
         } else if (!Lists.transform(table.columns(), describeColumn::apply)
                 .equals(Lists.transform(parent.columns(), describeColumn::apply))) {
+            if (Set.copyOf(Lists.transform(table.columns(), describeColumn::apply))
+                    .equals(Set.copyOf(Lists.transform(parent.columns(), describeColumn::apply)))) {
+                throw WharfException.createUnsupported("attaching a table whose columns are in another order");
+            }
             throw new WharfException(
                     SqlState.DATATYPE_MISMATCH,
                     "table \"%s\" must have the columns of \"%s\", in their order"

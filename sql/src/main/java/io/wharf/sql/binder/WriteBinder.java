@@ -117,7 +117,7 @@ final class WriteBinder {
     static Write createWrite(
             BindContext context, WriteTarget target, Operation operation, UnaryOperator<Plan> addCommonTables) {
         TableDefinition table = target.getTable();
-        context.rejectVolatileReads(table);
+        context.recordWrittenTable(table);
         Plan changes = operation.query().toPlan(context);
         List<String> names = operation.query().names();
         List<Symbol> symbols = changes.outputs()

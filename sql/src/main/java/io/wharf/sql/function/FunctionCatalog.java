@@ -106,6 +106,13 @@ public final class FunctionCatalog {
                 .createFunction(Map.of());
     }
 
+    /** Returns whether {@link #resolveScalar} selects a function with {@code VARIADIC "any"}, which no argument matches exactly. */
+    public static boolean isVariadicOverAnyType(String name, List<SqlType> argumentTypes) {
+        Overload overload = bindOverload(SCALARS.getOverloads(name), name, argumentTypes, false)
+                .overload();
+        return overload.variadic() && overload.parameters().getLast().category() == ParameterType.Category.ANY;
+    }
+
     /** Resolves a binary operator, or a prefix operator if there is one argument. */
     public static ScalarFunction resolveOperator(String symbol, List<SqlType> argumentTypes) {
         return bindOverload(SCALARS.getOverloads(symbol), symbol, argumentTypes, true)

@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import io.wharf.common.Cancellation;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
@@ -96,7 +97,11 @@ public record UniqueSearch(
 
     private void findRows(KeyProbes probes, KeyProbes.MatchConsumer consumer) {
         if (probes.size() > 0) {
-            segments.forEach(segment -> storage.getKeyCache().searchSegment(layout, segment, probes, consumer));
+            for (TableSegment segment : segments) {
+                // A cancellation within a segment would leave its cached keys partly added.
+                Cancellation.checkWait();
+                storage.getKeyCache().searchSegment(layout, segment, probes, consumer);
+            }
             probes.searchRuns(storage, runs, table.getTree(), consumer);
         }
     }

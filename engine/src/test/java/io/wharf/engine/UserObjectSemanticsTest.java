@@ -1,0 +1,87 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Domains, enums, generated columns and SQL functions in statements that must not store or return other values than in PostgreSQL. */
+class UserObjectSemanticsTest extends EngineTestBase {
+    @Test
+    void parameterCastToDomainIsNotTruncated() {
+        local.execute(
+                "CREATE DOMAIN code AS varchar(4); CREATE DOMAIN flag AS char(2); CREATE TABLE parcels (code code)");
+        var insert = local.prepare("INSERT INTO parcels VALUES ($1::code)");
+        TestSession.expectError(() -> local.execute(insert, "ABCDEFG"), "22001");
+        local.execute("ALTER TABLE parcels ADD note text");
+        TestSession.expectError(() -> local.execute(insert, "ABCDEFG"), "22001");
+        TestSession.expectError(() -> local.execute(local.prepare("SELECT $1::flag"), "ABC"), "22001");
+        local.execute(insert, "ABCD  ");
+        local.execute(local.prepare("INSERT INTO parcels VALUES ($1::text::code)"), "BCDEFG");
+        local.execute("INSERT INTO parcels VALUES ('CDEFGH'::code)");
+        assertThat(local.query("SELECT code FROM parcels ORDER BY 1")).containsExactly("ABCD", "BCDE", "CDEF");
+    }
+
+    @Test
+    void generatedColumnCannotDependOnTimeZone() {
+        String sql = "CREATE TABLE scans (at timestamptz, is_current bool GENERATED ALWAYS AS (at >= %s) STORED)";
+        local.expectError(sql.formatted("date '2024-01-01'"), "42P17");
+        local.expectError(sql.formatted("timestamp '2024-01-01'"), "42P17");
+        local.execute(sql.formatted("'2024-01-01'"));
+        local.expectError("ALTER TABLE scans ALTER is_current SET EXPRESSION AS (at >= date '2024-01-01')", "42P17");
+        local.execute("ALTER TABLE scans ALTER is_current SET EXPRESSION AS (at >= timestamptz '2024-01-01')");
+    }
+
+    @Test
+    void exactOverloadPrecedesVariadicBuiltIn() {
+        local.execute("CREATE FUNCTION concat(first text, second text) RETURNS text RETURN concat(first, '/', second)");
+        assertThat(local.queryValue("SELECT concat('a'::text, 'b'::text)")).isEqualTo("a/b");
+        assertThat(local.queryValue("SELECT pg_catalog.concat('a'::text, 'b'::text)"))
+                .isEqualTo("ab");
+        assertThat(local.queryValue("SELECT concat('a'::text, 1)")).isEqualTo("a1");
+    }
+
+    @Test
+    void viewKeepsVariadicBuiltInAfterOverloadIsCreated() {
+        local.execute("CREATE VIEW labels AS SELECT concat('a'::text, 'b'::text) AS label");
+        local.execute("CREATE FUNCTION get_label() RETURNS text RETURN concat('a'::text, 'b'::text)");
+        local.execute("CREATE FUNCTION concat(first text, second text) RETURNS text RETURN 'overload'");
+        assertThat(local.queryValue("SELECT label || get_label() FROM labels")).isEqualTo("abab");
+    }
+
+    @Test
+    void distinctJsonAggregateHasEnumOrder() {
+        local.execute("""
+                CREATE TYPE status AS ENUM ('quoted', 'booked'); CREATE TABLE parcels (status status);
+                INSERT INTO parcels VALUES ('booked'), (NULL), ('quoted'), ('booked')""");
+        for (String name : new String[] {"json_agg", "jsonb_agg"}) {
+            assertThat(local.queryValue("SELECT %s(DISTINCT status)::text FROM parcels".formatted(name)))
+                    .isEqualTo("[\"quoted\", \"booked\", null]");
+            assertThat(local.queryValue("SELECT (%s(DISTINCT status) FILTER (WHERE false) IS NULL)::text FROM parcels"
+                            .formatted(name)))
+                    .isEqualTo("true");
+        }
+    }
+
+    @Test
+    void partitionWithAnotherColumnOrderIsUnsupported() {
+        local.execute("""
+                CREATE TABLE stops (id int, region text) PARTITION BY LIST (region);
+                CREATE TABLE reordered (region text, id int); CREATE TABLE retyped (id bigint, region text)""");
+        local.expectError("ALTER TABLE stops ATTACH PARTITION reordered FOR VALUES IN ('east')", "0A000");
+        local.expectError("ALTER TABLE stops ATTACH PARTITION retyped FOR VALUES IN ('east')", "42804");
+    }
+
+    @Test
+    void volatileFunctionCannotReadTableOfEarlierWriteInWith() {
+        String functionSql =
+                "CREATE OR REPLACE FUNCTION count_rows() RETURNS bigint LANGUAGE sql %s AS 'SELECT count(*) FROM regions'";
+        String sql = "WITH added AS (INSERT INTO regions VALUES (4) RETURNING zip) SELECT count_rows() FROM added";
+        local.execute("CREATE TABLE regions (zip int); CREATE TABLE counts (row_count bigint)");
+        local.execute(functionSql.formatted("VOLATILE"));
+        local.expectError(sql, "0A000");
+        local.expectError(sql.replace("SELECT", "INSERT INTO counts SELECT"), "0A000");
+        local.execute("WITH added AS (INSERT INTO counts VALUES (1) RETURNING 1) SELECT count_rows() FROM added");
+        local.execute(functionSql.formatted("STABLE"));
+        assertThat(local.queryValue(sql)).isEqualTo("0");
+    }
+}
