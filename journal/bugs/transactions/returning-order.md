@@ -9,6 +9,8 @@
 **Fix.** `SourceOrder` numbers the source rows of an `INSERT` or `MERGE`, and `ReturnedRows` sorts by that number. A sort in the plan was rejected, since it excludes the key join.
 A recomputed row keeps its number. A write with `RETURNING` is not distributed.
 
+A model-run tester of the fixes showed that the rows of one call of a lateral `unnest` or `generate_series` had the same number, and so the order of the join. They are now numbered after that call.
+
 **Cost.** The source is numbered on one thread. A catch-up that returns a further key runs the statement again whole.
 
 **Test.** `ReturningOrderTest`.

@@ -53,6 +53,29 @@ class ReturningOrderTest extends EngineTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {UPSERT, MERGE})
+    void returnsRowsInOrderOfLateralFunction(String template) {
+        for (String from : List.of(
+                "generate_series(151, 149, -1) n, generate_series(n * 1000 + 499, n * 1000 - 500, -1) id",
+                "(VALUES (ARRAY[150002, 9, 8, 7, 6]), (ARRAY[150001, 5, 4, 3, 2])) v (ids), unnest(ids) id",
+                "generate_series(3000, 1, -1) n JOIN (SELECT code FROM target) known ON code = n, unnest(ARRAY[2 * n, 2 * n - 1]) id",
+                "generate_series(3, 1, -1) n, generate_series(n * 10 + 9, n * 10, -1) m, unnest(ARRAY[2 * m, 2 * m - 1]) id",
+                "(SELECT code FROM target WHERE code < 3000 ORDER BY code DESC) known, unnest(ARRAY[2 * code, 2 * code - 1]) id",
+                "generate_series(3, 1, -1) n LEFT JOIN generate_series(n * 1000 + 99, n * 1000, -1) id ON true")) {
+            String source = "SELECT id FROM " + from;
+            List<String> expected = local.query(source + " ORDER BY "
+                    + (from.contains("VALUES") ? "ids DESC, " : "") + "id DESC");
+            for (String setting : List.of("on", "off")) {
+                local.execute("BEGIN; SET LOCAL enable_local_executor = " + setting);
+                assertThat(local.query(template.replace(":source", source)).equals(expected))
+                        .as("the order of %s with enable_local_executor = %s", source, setting)
+                        .isTrue();
+                local.execute("ROLLBACK");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UPSERT, MERGE})
     void keepsTheOrderInACatchUp(String template) {
         remote.execute("BEGIN");
         Supplier<TestSession.Result> result = remote.executeWithheld(template.replace(":source", KEYS));

@@ -4,6 +4,7 @@ import io.wharf.data.SqlType;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.sql.plan.WindowCall;
@@ -39,8 +40,8 @@ public final class SourceOrder {
         if (!needsNumbers(write)) {
             return plan;
         }
-        Symbol rowNumber = SymbolAllocator.startAfter(plan).createSymbol(SqlType.BIGINT);
-        return addNumber(plan, rowNumber);
+        SymbolAllocator symbols = SymbolAllocator.startAfter(plan);
+        return addNumber(plan, symbols.createSymbol(SqlType.BIGINT), symbols);
     }
 
     private boolean isOrdered(Plan plan) {
@@ -69,19 +70,36 @@ public final class SourceOrder {
         return !readsTarget && Plans.hasAtMostOneRow(join.left()) ? join.right() : join.left();
     }
 
-    /** Numbers the rows below all joins and subqueries, which may reorder them. The projection at the top adds {@code rowNumber} as its last output. */
-    private static Plan addNumber(Plan plan, Symbol rowNumber) {
+    /** Returns whether each outer row becomes the rows of a lateral function, whose order a number of the outer row would not tell. */
+    private static boolean expandsOuterRows(Plan.Join join) {
+        Plan right = join.right();
+        while (right instanceof Plan.Project project) {
+            right = project.input();
+        }
+        return join.lateral() && right instanceof Plan.TableFunction && getOuterInput(join).equals(join.left());
+    }
+
+    /** Numbers the rows below all other joins and subqueries, which may reorder them. The projection at the top adds {@code rowNumber} as its last output. */
+    private static Plan addNumber(Plan plan, Symbol rowNumber, SymbolAllocator symbols) {
         return switch (plan) {
             case Plan.Project project ->
                 new Plan.Project(
-                        addNumber(project.input(), rowNumber),
+                        addNumber(project.input(), rowNumber, symbols),
                         Stream.concat(project.assignments().stream(), Plans.passSymbols(List.of(rowNumber)).stream())
                                 .toList());
-            case Plan.With with -> new Plan.With(with.tables(), addNumber(with.input(), rowNumber));
+            case Plan.With with -> new Plan.With(with.tables(), addNumber(with.input(), rowNumber, symbols));
             case Plan.Filter _, Plan.SecurityBarrier _, Plan.Window _ ->
-                Plans.mapInputs(plan, input -> addNumber(input, rowNumber));
+                Plans.mapInputs(plan, input -> addNumber(input, rowNumber, symbols));
+            case Plan.Join join when expandsOuterRows(join) -> {
+                Symbol outerNumber = symbols.createSymbol(SqlType.BIGINT);
+                Plan outerRows = new Plan.Sort(
+                        addNumber(join.left(), outerNumber, symbols), List.of(new SortKey(outerNumber, false, false)));
+                yield new Plan.Window(
+                        new Plan.Join(join.kind(), outerRows, join.right(), join.condition(), true),
+                        List.of(WindowCall.createRowNumber(rowNumber, List.of())));
+            }
             case Plan.Join join ->
-                Plans.mapInputs(join, input -> input.equals(getOuterInput(join)) ? addNumber(input, rowNumber) : input);
+                Plans.mapInputs(join, input -> input.equals(getOuterInput(join)) ? addNumber(input, rowNumber, symbols) : input);
             default -> new Plan.Window(plan, List.of(WindowCall.createRowNumber(rowNumber, List.of())));
         };
     }
