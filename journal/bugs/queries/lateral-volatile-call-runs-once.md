@@ -15,7 +15,7 @@ A model-run tester of the fixes showed that `LATERAL (SELECT nextval('s'), (SELE
 got no guard, but that filter is pruned with its subquery. Now only filters in the inputs of the projection count.
 
 **Still open.** A volatile argument of an aggregate, a window function or a set-returning function in the select list runs once, if only unread columns refer to the outer row. It is computed
-in a node that is not correlated itself. No fix was tried. `QueryKnownIssuesTest.evaluatesVolatileArgumentOfLateralItemForEachRow` is expected to fail.
+in a node that is not correlated itself. So does a call whose item refers to the outer row only in an unused `WITH` query or in a condition that is always true. No fix was tried. `QueryKnownIssuesTest.evaluatesVolatileArgumentOfLateralItemForEachRow` is expected to fail.
 
 **Cost.** Such items run for each outer row, on the general executor.
 

@@ -62,8 +62,8 @@ class ReturningOrderTest extends EngineTestBase {
                 "(SELECT code FROM target WHERE code < 3000 ORDER BY code DESC) known, unnest(ARRAY[2 * code, 2 * code - 1]) id",
                 "generate_series(3, 1, -1) n LEFT JOIN generate_series(n * 1000 + 99, n * 1000, -1) id ON true")) {
             String source = "SELECT id FROM " + from;
-            List<String> expected = local.query(source + " ORDER BY "
-                    + (from.contains("VALUES") ? "ids DESC, " : "") + "id DESC");
+            List<String> expected =
+                    local.query(source + " ORDER BY " + (from.contains("VALUES") ? "ids DESC, " : "") + "id DESC");
             for (String setting : List.of("on", "off")) {
                 local.execute("BEGIN; SET LOCAL enable_local_executor = " + setting);
                 assertThat(local.query(template.replace(":source", source)).equals(expected))

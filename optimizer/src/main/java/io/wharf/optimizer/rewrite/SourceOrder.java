@@ -76,7 +76,9 @@ public final class SourceOrder {
         while (right instanceof Plan.Project project) {
             right = project.input();
         }
-        return join.lateral() && right instanceof Plan.TableFunction && getOuterInput(join).equals(join.left());
+        return join.lateral()
+                && right instanceof Plan.TableFunction
+                && getOuterInput(join).equals(join.left());
     }
 
     /** Numbers the rows below all other joins and subqueries, which may reorder them. The projection at the top adds {@code rowNumber} as its last output. */
@@ -90,7 +92,8 @@ public final class SourceOrder {
             case Plan.With with -> new Plan.With(with.tables(), addNumber(with.input(), rowNumber, symbols));
             case Plan.Filter _, Plan.SecurityBarrier _, Plan.Window _ ->
                 Plans.mapInputs(plan, input -> addNumber(input, rowNumber, symbols));
-            case Plan.Join join when expandsOuterRows(join) -> {
+            case Plan.Join join
+            when expandsOuterRows(join) -> {
                 Symbol outerNumber = symbols.createSymbol(SqlType.BIGINT);
                 Plan outerRows = new Plan.Sort(
                         addNumber(join.left(), outerNumber, symbols), List.of(new SortKey(outerNumber, false, false)));
@@ -99,7 +102,9 @@ public final class SourceOrder {
                         List.of(WindowCall.createRowNumber(rowNumber, List.of())));
             }
             case Plan.Join join ->
-                Plans.mapInputs(join, input -> input.equals(getOuterInput(join)) ? addNumber(input, rowNumber, symbols) : input);
+                Plans.mapInputs(
+                        join,
+                        input -> input.equals(getOuterInput(join)) ? addNumber(input, rowNumber, symbols) : input);
             default -> new Plan.Window(plan, List.of(WindowCall.createRowNumber(rowNumber, List.of())));
         };
     }
