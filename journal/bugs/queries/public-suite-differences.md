@@ -15,7 +15,7 @@ files), without a wrong row.
 | 1 of `tsrf.sql` | `DISTINCT ON` without `ORDER BY` may keep any row |
 | 4 of `window.sql` | `first_value`, `last_value` and `row_number` among rows that tie in the window's order |
 | 1 of `test_correlated_side_effects.test` | A volatile subquery refers to an outer column that is constant. PostgreSQL runs it once, and Wharf for each row |
-| 1 of `test_icu_timezone_edge_cases.test` | A zone's offset in 1800 depends on [the build of the rules](../../time-zones.md) |
+| 1 of `test_icu_timezone_edge_cases.test` | A zone's offset in 1800 depends on [the build of the rules](../../time-zones.md). Amsterdam has +00:19:32, as in Debian's zone files (`ZoneHistoryTest`) |
 
 The skipped serial values of earlier runs did not recur. [One cause](../transactions/serial-values-skipped.md) is fixed.
 
