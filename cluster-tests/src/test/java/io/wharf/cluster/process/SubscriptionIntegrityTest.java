@@ -10,6 +10,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -417,6 +421,55 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
             TestCluster.executeSql(copy, "DROP SUBSCRIPTION " + databaseName);
         }
         awaitMarker();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO orders VALUES (1, 5), (2, NULL), (3, 5); DELETE FROM orders WHERE amount <> 5 OR (id = 3 AND amount IS NULL)",
+                "UPDATE orders SET id = id + 1",
+                "UPDATE orders SET amount = 7; ALTER TABLE orders ALTER amount TYPE numeric(5, 2); UPDATE orders SET amount = 8"
+            })
+    void appliesATransactionWithTemporarilyEqualKeys(String sql) throws Exception {
+        executeOnSource(
+                "CREATE TABLE orders (id int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED, amount numeric); ALTER TABLE orders REPLICA IDENTITY FULL");
+        executeOnTarget("CREATE TABLE orders (id int PRIMARY KEY, amount numeric)");
+        executeOnBoth("CREATE TABLE markers (id int)");
+        executeOnSource("INSERT INTO orders VALUES (1, 1), (2, 2), (3, NULL)");
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        executeOnSource(sql);
+        awaitMarker();
+        assertThat(readRows(target, "TABLE orders")).isEqualTo(readRows(source, "TABLE orders"));
+    }
+
+    @Test
+    void appliesEachChangeOnceDuringARefresh() throws Exception {
+        subscribeToOrders("id int");
+        AtomicBoolean isStopped = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection writer = postgres.connect(databaseName)) {
+            Future<Integer> insertion = executor.submit(() -> {
+                int rowCount = 0;
+                while (!isStopped.get()) {
+                    TestCluster.executeSql(writer, "INSERT INTO orders SELECT %d FROM pg_sleep(0.002)".formatted(++rowCount));
+                }
+                return rowCount;
+            });
+            try {
+                for (int index = 0; index < 4; index++) {
+                    executeOnBoth("CREATE TABLE added_%d (id int)".formatted(index));
+                    alterSubscription("REFRESH PUBLICATION");
+                    awaitMarker();
+                }
+            } finally {
+                isStopped.set(true);
+            }
+            int rowCount = insertion.get();
+            awaitMarker();
+            assertThat(readRows(target, "SELECT count(*), count(DISTINCT id) FROM orders"))
+                    .containsExactly(rowCount + "|" + rowCount);
+        }
     }
 
     private void subscribeToOrders(String columns) throws SQLException {

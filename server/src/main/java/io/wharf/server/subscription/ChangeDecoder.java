@@ -20,8 +20,11 @@ final class ChangeDecoder {
 
     static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
 
-    /** {@code keyIndexes} is empty unless a unique key identifies the rows, as opposed to all columns or none. */
-    record Relation(int oid, TableName name, List<String> columnNames, List<Integer> keyIndexes) {}
+    /**
+     * {@code keyIndexes} is empty unless a unique key identifies the rows, as opposed to all columns or none. {@code version} changes whenever
+     * the publisher describes the table again, as it does after DDL that may have rewritten the values.
+     */
+    record Relation(int oid, TableName name, List<String> columnNames, List<Integer> keyIndexes, long version) {}
 
     sealed interface Message {}
 
@@ -49,6 +52,7 @@ final class ChangeDecoder {
     record Truncation(List<Relation> relations) implements Message {}
 
     private final Map<Integer, Relation> relationsByOid = new HashMap<>();
+    private long definitionCount;
 
     /** Returns null for a message that only describes later ones. */
     @Nullable
@@ -105,7 +109,7 @@ final class ChangeDecoder {
         return Objects.requireNonNull(relationsByOid.get(input.getInt()));
     }
 
-    private static Relation readDefinition(ByteBuffer input) {
+    private Relation readDefinition(ByteBuffer input) {
         int oid = input.getInt();
         TableName name = new TableName(readName(input), readName(input));
         boolean hasFullIdentity = input.get() == 'f';
@@ -118,7 +122,7 @@ final class ChangeDecoder {
             columnNames.add(readName(input));
             input.position(input.position() + 2 * Integer.BYTES);
         }
-        return new Relation(oid, name, columnNames, keyIndexes);
+        return new Relation(oid, name, columnNames, keyIndexes, ++definitionCount);
     }
 
     private static List<@Nullable String> readRow(ByteBuffer input) {

@@ -91,7 +91,8 @@ final class ChangeReader {
         long sizeBytes = 0;
         boolean continuesTransaction = transaction != null;
         for (long startNanos = System.nanoTime(); ; ) {
-            ByteBuffer input = stream.readPending();
+            // The previous batch may have ended at the Begin of a transaction past the end position.
+            ByteBuffer input = sentPosition < bounds.endPosition() ? stream.readPending() : null;
             sizeBytes += input == null ? 0 : input.remaining();
             switch (input == null ? null : decodeMessage(input)) {
                 case ChangeDecoder.Begin begin -> beginTransaction(begin);

@@ -1,5 +1,6 @@
 package io.wharf.server.subscription;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +30,14 @@ final class TableChanges {
     private final Map<List<@Nullable String>, Update> updatedRows = new LinkedHashMap<>();
 
     private final Map<List<@Nullable String>, List<@Nullable String>> insertedRows = new LinkedHashMap<>();
+    /** Old rows that differ from the pending row with their key. The table must have them. */
+    private final List<List<@Nullable String>> supersededRows = new ArrayList<>();
+
     private final KeylessChanges keylessChanges = new KeylessChanges();
     /** Whether an update has come without its old row, although the publisher's table has no key. Its partitions then have keys. */
     private boolean assumesUnchangedKeys;
 
+    private final Supplier<Boolean> isPartitioned;
     private @Nullable TargetTable target;
 
     TableChanges(
@@ -40,6 +46,7 @@ final class TableChanges {
         this.publisher = publisher;
         this.relation = relation;
         this.local = local;
+        this.isPartitioned = Suppliers.memoize(() -> publisher.isPartitioned(relation.oid()));
         this.keyIndexes = relation.keyIndexes().isEmpty()
                 ? findLocalKey(session.peekCatalog().getStorageTable(local), relation)
                 : relation.keyIndexes();
@@ -79,13 +86,30 @@ final class TableChanges {
             rejectPartialRow(selectKey(oldRow));
             assumesUnchangedKeys |=
                     change.omitsOldRow() && relation.keyIndexes().isEmpty();
-            replaceRow(oldRow, newRow);
+            if (relation.keyIndexes().isEmpty() && !change.omitsOldRow() && differsFromPendingRow(oldRow)) {
+                supersededRows.add(oldRow);
+                replaceStoredRow(oldRow, newRow);
+            } else {
+                replaceRow(oldRow, newRow);
+            }
         }
+    }
+
+    /** The publisher does not enforce a key that only Wharf's table has, so two of its rows can have that key for a time. */
+    private boolean differsFromPendingRow(List<@Nullable String> oldRow) {
+        List<@Nullable String> key = selectKey(oldRow);
+        Update update = updatedRows.get(key);
+        List<@Nullable String> pendingRow = update == null ? insertedRows.get(key) : update.newRow();
+        return pendingRow != null
+                && IntStream.range(0, oldRow.size())
+                        .anyMatch(index -> !Objects.equals(oldRow.get(index), pendingRow.get(index))
+                                && !ChangeDecoder.UNCHANGED.equals(pendingRow.get(index))
+                                && (oldRow.get(index) != null || !isPartitioned.get()));
     }
 
     /** The old row of a partition has only the partition's own replica identity, and NULL for the other columns. */
     private void rejectPartialRow(List<@Nullable String> values) {
-        if (values.stream().anyMatch(Objects::isNull) && publisher.isPartitioned(relation.oid())) {
+        if (values.stream().anyMatch(Objects::isNull) && isPartitioned.get()) {
             throw createIdentityError();
         }
     }
@@ -135,12 +159,16 @@ final class TableChanges {
     private List<@Nullable String> selectUnusedKey(List<@Nullable String> row) {
         List<@Nullable String> key = selectKey(row);
         if (insertedRows.containsKey(key) || updatedRows.containsKey(key)) {
-            throw new WharfException(
-                    SqlState.UNIQUE_VIOLATION,
-                    "the publisher has two rows of %s with the key %s"
-                            .formatted(relation.name().formatSql(), key));
+            throw createDuplicateKeyError(key);
         }
         return key;
+    }
+
+    private WharfException createDuplicateKeyError(List<@Nullable String> key) {
+        return new WharfException(
+                SqlState.UNIQUE_VIOLATION,
+                "the publisher has two rows of %s with the key %s"
+                        .formatted(relation.name().formatSql(), key));
     }
 
     private void replaceRow(List<@Nullable String> oldRow, @Nullable List<@Nullable String> newRow) {
@@ -153,13 +181,18 @@ final class TableChanges {
             return;
         }
         Update earlier = updatedRows.remove(key);
-        List<@Nullable String> storedRow = earlier == null ? oldRow : earlier.oldRow();
+        if (earlier == null) {
+            replaceStoredRow(oldRow, newRow);
+        } else {
+            replaceStoredRow(earlier.oldRow(), newRow == null ? null : fillUnchanged(newRow, earlier.newRow()));
+        }
+    }
+
+    private void replaceStoredRow(List<@Nullable String> storedRow, @Nullable List<@Nullable String> newRow) {
         if (newRow == null) {
             deletedRows.add(storedRow);
         } else {
-            updatedRows.put(
-                    selectUnusedKey(newRow),
-                    new Update(storedRow, earlier == null ? newRow : fillUnchanged(newRow, earlier.newRow())));
+            updatedRows.put(selectUnusedKey(newRow), new Update(storedRow, newRow));
         }
     }
 
@@ -188,12 +221,17 @@ final class TableChanges {
         if (assumesUnchangedKeys && Longs.contains(table.countRows(keyIndexes, oldRows), 0)) {
             throw createIdentityError();
         }
+        int missingIndex = Longs.indexOf(table.countRows(keyIndexes, supersededRows), 0);
+        if (missingIndex >= 0) {
+            throw createDuplicateKeyError(selectKey(supersededRows.get(missingIndex)));
+        }
         table.deleteRows(keyIndexes, deletedRows);
         table.updateRows(
                 keyIndexes,
                 changesKeys ? oldRows : null,
                 updatedRows.values().stream().map(Update::newRow).toList());
         table.insertRows(newRows.iterator());
+        supersededRows.clear();
         deletedRows.clear();
         updatedRows.clear();
         insertedRows.clear();
