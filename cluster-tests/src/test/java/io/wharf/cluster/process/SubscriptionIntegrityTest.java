@@ -472,6 +472,27 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void switchesPublicationsAtTheStatement(boolean copiesData) throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE items (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE orders, markers");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        executeOnSource("CREATE PUBLICATION later FOR TABLE orders, items, markers");
+        if (copiesData) {
+            executeOnSource("DROP PUBLICATION changes; INSERT INTO orders VALUES (2)");
+        }
+        alterSubscription("SET PUBLICATION later WITH (copy_data = %s)".formatted(copiesData));
+        executeOnSource("INSERT INTO orders VALUES (3); INSERT INTO items VALUES (3)");
+        executeOnSource("DROP PUBLICATION IF EXISTS changes; INSERT INTO orders VALUES (4)");
+        alterSubscription("ENABLE");
+        awaitSameRows("SELECT 'orders', id FROM orders UNION ALL SELECT 'items', id FROM items");
+        awaitMarker();
+    }
+
     private void subscribeToOrders(String columns) throws SQLException {
         executeOnBoth("CREATE TABLE orders (%s); CREATE TABLE markers (id int)".formatted(columns));
         createSubscription("ALL TABLES");

@@ -35,6 +35,7 @@ final class Publisher implements AutoCloseable {
     private static final int SHORT_TIMEOUT_SECONDS = 60;
 
     private static final int GENERATED_COLUMNS_MAJOR_VERSION = 18;
+    private static final int SKIPPED_PUBLICATIONS_MAJOR_VERSION = 18;
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
     /** {@code rowFilter} is a condition in the publisher's SQL. */
@@ -87,8 +88,7 @@ final class Publisher implements AutoCloseable {
     List<PublishedTable> listTables() throws SQLException {
         Map<TableName, PublishedTable> tables = new LinkedHashMap<>();
         for (String publicationName : subscription.publicationNames()) {
-            if (runSql("SELECT 1 FROM pg_publication WHERE pubname = ?", publicationName)
-                    .isEmpty()) {
+            if (!hasPublication(publicationName)) {
                 throw new WharfException(
                         SqlState.UNDEFINED_OBJECT,
                         "publication \"%s\" does not exist on the publisher".formatted(publicationName));
@@ -152,6 +152,22 @@ final class Publisher implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /** Returns whether one of the publications has been dropped, and a stream would skip its changes instead of failing. */
+    boolean skipsDroppedPublication(List<String> publicationNames) throws SQLException {
+        if (connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION) {
+            for (String name : publicationNames) {
+                if (!hasPublication(name)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean hasPublication(String name) throws SQLException {
+        return !runSql("SELECT 1 FROM pg_publication WHERE pubname = ?", name).isEmpty();
     }
 
     Identity identifySystem() throws SQLException {

@@ -35,6 +35,9 @@ record Subscription(
     static final String REVERTED_OPTION = "publisher_reverted";
 
     private static final String PREVIOUS_PUBLICATIONS_OPTION = "previous_publications";
+    private static final String SWITCH_POSITION_OPTION = "publication_switch_position";
+    /** The switch position if the change of publications has not connected to the publisher. */
+    static final long UNKNOWN_POSITION = Long.MAX_VALUE;
 
     /** The initial copy of the table has the transactions that commit before {@code copyPosition}, which is {@link #UNCOPIED} until then. */
     record Table(TableName name, int publisherOid, long copyPosition, long localId) {
@@ -85,6 +88,22 @@ record Subscription(
                 .splitToStream(options.getOrDefault(PREVIOUS_PUBLICATIONS_OPTION, ""))
                 .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
                 .toList();
+    }
+
+    /** Returns the position at which the current publications replace the previous ones. */
+    long getSwitchPosition() {
+        String text = options.get(SWITCH_POSITION_OPTION);
+        return text == null ? UNKNOWN_POSITION : Long.parseLong(text);
+    }
+
+    Subscription withSwitchPosition(long position) {
+        return withOptions(Map.of(SWITCH_POSITION_OPTION, Long.toString(position)));
+    }
+
+    /** Returns the current publications that the previous ones lack. */
+    List<String> listAddedPublications() {
+        List<String> previousNames = listPreviousPublications();
+        return publicationNames.stream().filter(name -> !previousNames.contains(name)).toList();
     }
 
     Subscription withPreviousPublications(List<String> names) {

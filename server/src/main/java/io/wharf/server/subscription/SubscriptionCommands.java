@@ -107,9 +107,23 @@ final class SubscriptionCommands {
             }
             try (Publisher publisher = connectPublisher(altered)) {
                 List<Publisher.PublishedTable> tables = callCancellably(publisher, publisher::listTables);
-                commitChange(() -> store.replaceDefinition(entry, refreshTables(altered, tables)));
+                Subscription switched = resolveSwitchPosition(altered, publisher);
+                commitChange(() -> store.replaceDefinition(entry, refreshTables(switched, tables)));
             }
         }
+    }
+
+    /** A snapshot waits for the open transactions, so none that commits after its position has changes from before a new publication. */
+    private Subscription resolveSwitchPosition(Subscription subscription, Publisher publisher) throws SQLException {
+        if (subscription.listPreviousPublications().isEmpty()
+                || subscription.getSwitchPosition() != Subscription.UNKNOWN_POSITION) {
+            return subscription;
+        }
+        return callCancellably(
+                publisher,
+                () -> publisher.hasRecentPublication(subscription.listAddedPublications())
+                        ? subscription.withSwitchPosition(publisher.beginSnapshot())
+                        : subscription.withoutPreviousPublications());
     }
 
     private void createSubscription(String userName, Consumer<String> notices) throws SQLException {
@@ -220,10 +234,11 @@ final class SubscriptionCommands {
         if (command.action() == SubscriptionCommand.Action.SET_CONNECTION) {
             return altered.withOptions(Map.of(Subscription.REVERTED_OPTION, "false"));
         }
-        return old.publicationNames().containsAll(publicationNames)
-                        || !old.listPreviousPublications().isEmpty()
-                ? altered
-                : altered.withPreviousPublications(old.publicationNames());
+        if (old.publicationNames().containsAll(publicationNames)) {
+            return altered;
+        }
+        return (old.listPreviousPublications().isEmpty() ? altered.withPreviousPublications(old.publicationNames()) : altered)
+                .withSwitchPosition(Subscription.UNKNOWN_POSITION);
     }
 
     private boolean refreshesTables() {

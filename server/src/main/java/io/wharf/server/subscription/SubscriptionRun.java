@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to make the initial copy of a subscription, or to apply its changes. It can end at any point without a loss or a repetition. */
@@ -91,7 +92,10 @@ final class SubscriptionRun implements AutoCloseable {
                         .toList());
         ChangeReader.BatchEnd end;
         if (copied.tables().size() > entry.definition().listUncopiedTables().size()) {
-            end = catchUp(copied, history, publicationNames, position);
+            if (!publicationNames.equals(copied.publicationNames()) && history.position() < getSwitchPosition()) {
+                history = catchUp(copied, history, publicationNames, getSwitchPosition()).history();
+            }
+            end = catchUp(copied, history, copied.publicationNames(), position);
         } else {
             end = new ChangeReader.BatchEnd(
                     StreamHistory.createEmpty(history.systemId(), copied.publicationNames(), position),
@@ -109,6 +113,7 @@ final class SubscriptionRun implements AutoCloseable {
             Subscription copied, StreamHistory history, List<String> publicationNames, long position)
             throws SQLException, InterruptedException {
         try (Publisher source = new Publisher(copied, true)) {
+            source.releaseSlot(entry);
             ChangeReader changes = openReader(
                     source, copied, history, publicationNames, new ChangeReader.Bounds(0, position, position));
             while (true) {
@@ -132,6 +137,11 @@ final class SubscriptionRun implements AutoCloseable {
         List<String> publicationNames = selectPublications();
         boolean hasPreviousPublications =
                 !entry.definition().listPreviousPublications().isEmpty();
+        long endPosition = hasPreviousPublications ? getSwitchPosition() : catchUpPosition;
+        if (hasPreviousPublications && history.position() >= endPosition) {
+            store.commitDefinition(entry, entry.definition().withoutPreviousPublications());
+            return false;
+        }
         var _ = openReader(
                 publisher,
                 entry.definition(),
@@ -139,10 +149,10 @@ final class SubscriptionRun implements AutoCloseable {
                 publicationNames,
                 new ChangeReader.Bounds(
                         isolationPosition,
-                        catchUpPosition,
-                        hasPreviousPublications ? catchUpPosition : Long.MAX_VALUE));
+                        endPosition,
+                        hasPreviousPublications ? endPosition : Long.MAX_VALUE));
         try {
-            applyStream(catchUpPosition);
+            applyStream(endPosition);
         } catch (SQLException error) {
             if (publicationNames.equals(entry.definition().publicationNames())
                     || !SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState())) {
@@ -162,12 +172,17 @@ final class SubscriptionRun implements AutoCloseable {
     private List<String> selectPublications() throws SQLException {
         Subscription definition = entry.definition();
         List<String> previousNames = definition.listPreviousPublications();
-        return !previousNames.isEmpty()
-                        && publisher.hasRecentPublication(definition.publicationNames().stream()
-                                .filter(name -> !previousNames.contains(name))
-                                .toList())
-                ? previousNames
-                : definition.publicationNames();
+        if (previousNames.isEmpty() || !publisher.hasRecentPublication(definition.listAddedPublications())) {
+            return definition.publicationNames();
+        }
+        return publisher.skipsDroppedPublication(previousNames)
+                ? Stream.concat(previousNames.stream(), definition.listAddedPublications().stream()).toList()
+                : previousNames;
+    }
+
+    /** Returns the position up to which {@link #selectPublications} applies. */
+    private long getSwitchPosition() {
+        return Math.min(catchUpPosition, entry.definition().getSwitchPosition());
     }
 
     /** Throws unless the publisher and its slot can continue at the applied position. It would skip changes without an error. */
